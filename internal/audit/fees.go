@@ -66,12 +66,17 @@ func (h *heldFeeChanges) recordTransferFees(event *protocol.TransactionsIncluded
 	if h.transferFees == nil {
 		h.transferFees = make(map[protocol.BatchID][]protocol.Amount)
 	}
+	AddTransferFees(h.transferFees, event)
+}
+
+// AddTransferFees stores the whole fee of each transfer of event in feesByBatch, at the index of its packet.
+func AddTransferFees(feesByBatch map[protocol.BatchID][]protocol.Amount, event *protocol.TransactionsIncluded) {
 	for index := range event.Transactions {
 		if included := &event.Transactions[index]; included.Kind == protocol.OperationTransfer {
-			fees := h.transferFees[included.BatchID]
+			fees := feesByBatch[included.BatchID]
 			fees = append(fees, make([]protocol.Amount, max(0, included.PacketIndex+1-len(fees)))...)
 			fees[included.PacketIndex] = included.Fee
-			h.transferFees[included.BatchID] = fees
+			feesByBatch[included.BatchID] = fees
 		}
 	}
 }

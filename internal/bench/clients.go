@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/bench/customer"
@@ -68,10 +69,18 @@ func (m *measurement) startWallets(ctx context.Context) error {
 		ShardIndex:           m.plan.Shard.Index,
 		OnlineCount:          m.plan.Workload.OnlineCount,
 		DropOnOverload:       m.plan.Scenario.DropOnOverload,
-	}, m.publicEndpointCount)
+	}, m.countWalletConnections())
 	ctx, cancel := context.WithTimeout(ctx, preparationTimeout)
 	defer cancel()
 	return m.wallets.Synchronize(ctx)
+}
+
+// countWalletConnections returns the most connections that the wallets of one transfer can have open.
+func (m *measurement) countWalletConnections() int {
+	if slices.ContainsFunc(m.plan.Scenario.Load, func(phase scenario.Phase) bool { return phase.RepeatedFraction > 0 }) {
+		return 2 * m.publicEndpointCount
+	}
+	return m.publicEndpointCount
 }
 
 // runCustomers returns when the load ends. The first shard runs all customers.

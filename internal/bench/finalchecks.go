@@ -61,9 +61,6 @@ func (m *measurement) selectBalanceSample(reserved balancecheck.Sample) balancec
 }
 
 func (m *measurement) verifyBalances(ctx context.Context) (err error) {
-	for index, ledger := range m.ledgers {
-		m.balances.CheckFeeSplit(index, ledger.Config().Validators)
-	}
 	m.result.BalancesChecked, err = m.balances.VerifyBalances(ctx, m.ledgers)
 	return err
 }

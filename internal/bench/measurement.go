@@ -20,6 +20,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/bench/load"
 	"github.com/proofrelay/proofrelay/internal/bench/misbehavior"
 	"github.com/proofrelay/proofrelay/internal/bench/monitor"
+	"github.com/proofrelay/proofrelay/internal/bench/paymentids"
 	"github.com/proofrelay/proofrelay/internal/bench/relaystats"
 	"github.com/proofrelay/proofrelay/internal/bench/report"
 	"github.com/proofrelay/proofrelay/internal/bench/scenario"
@@ -84,6 +85,7 @@ type measurement struct {
 	// needs devnet, and recorder the scenario's final_replay.
 	auditor    *audit.Checker
 	balances   *balancecheck.Checker
+	paymentIDs paymentids.Counter
 	relayStats *relaystats.Collector
 	monitor    *monitor.Monitor
 	recorder   *misbehavior.Recorder
@@ -130,7 +132,7 @@ func (m *measurement) startObservers(ctx context.Context, abort context.CancelCa
 		return m.tracker.ConsumeBlock(ctx, block)
 	})
 	m.generator = load.NewGenerator(ctx, load.Options{
-		Scenario: m.plan.Scenario, Workload: m.plan.Workload, Accounts: m.accounts, Fee: m.fee, IsNewNetwork: m.isOnlySender,
+		Scenario: m.plan.Scenario, Workload: m.plan.Workload, Accounts: m.accounts, MinimumFee: m.fee, IsNewNetwork: m.isOnlySender,
 		Ledgers: m.loadClient.Ledgers(), Follower: m.follower, Tracker: m.tracker, Wallets: m.wallets,
 	})
 	if m.isFirstShard() {
@@ -138,8 +140,9 @@ func (m *measurement) startObservers(ctx context.Context, abort context.CancelCa
 		m.follower.AddConsumer(func(_ context.Context, block *follower.ObservedBlock) error {
 			return m.auditor.AddBlock(m.ledgers[block.LedgerIndex].ID(), block.Height(), block.Events)
 		})
-		m.balances = balancecheck.New(m.selectBalanceSample(reserved), m.fee, &m.violations)
+		m.balances = balancecheck.New(m.selectBalanceSample(reserved), &m.violations)
 		m.follower.AddConsumer(m.balances.ConsumeBlock)
+		m.follower.AddConsumer(m.paymentIDs.ConsumeBlock)
 		m.relayStats = relaystats.NewCollector(m.ledgers)
 		m.follower.AddConsumer(m.relayStats.ConsumeBlock)
 		m.background.Go(func() { abort(m.relayStats.InspectBlocks(ctx)) })

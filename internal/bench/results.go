@@ -48,6 +48,7 @@ func (m *measurement) recordTransfers(outcome tracker.Result) {
 		if name := m.plan.Workload.PhaseNames[key.PhaseIndex]; name != "" {
 			phase := report.GetOrCreate(result.Phases, name)
 			phase.Add(counts)
+			phase.MissedSlots += group.MissedSlots
 			phase.CreditLatency.AddSamples(group.CreditLatency)
 		}
 	}
@@ -85,6 +86,8 @@ func (m *measurement) recordGeneratorStatistics(statistics load.Statistics) {
 	generator.RequestLatency.AddSamples(statistics.RequestLatency)
 	generator.OverloadLatency.AddSamples(statistics.OverloadLatency)
 	generator.FailedRequests = statistics.FailedRequests
+	generator.RepeatedTransactions = statistics.RepeatedTransactions
+	maps.Copy(generator.Refusals, statistics.Refusals)
 	generator.LastError = statistics.LastError
 	generator.ResubmittedRequests = statistics.ResubmittedRequests
 	generator.PeakResidentBytes = monitor.ReadPeakResidentBytes(os.Getpid())
@@ -132,6 +135,7 @@ func (m *measurement) completeReport() {
 	}
 	result.Violations, result.ViolationCount = m.violations.List()
 	if m.isFirstShard() {
+		result.ExecutedPaymentIDs, result.RepeatedPaymentIDs = m.paymentIDs.GetCounts()
 		m.recordAudit()
 		m.recordNetworkFigures()
 	}
@@ -157,10 +161,10 @@ func (m *measurement) recordAudit() {
 
 func (m *measurement) recordNetworkFigures() {
 	if m.devnet == nil {
-		m.result.RelayFigures = m.relayStats.GetFigures(m.fee, nil)
+		m.result.RelayFigures = m.relayStats.GetFigures(nil)
 		return
 	}
-	m.result.RelayFigures = m.relayStats.GetFigures(m.fee, m.devnet.ListProcesses(devnet.RoleRelayer))
+	m.result.RelayFigures = m.relayStats.GetFigures(m.devnet.ListProcesses(devnet.RoleRelayer))
 	m.recordError(m.monitor.CheckVoteMetrics())
 	maps.Copy(m.result.MisbehaviorAttempts, m.monitor.CountMisbehaviorAttempts())
 	m.result.ProcessFigures = m.monitor.GetFigures(m.result.RelayBytes, m.plan.Scenario.Growth)

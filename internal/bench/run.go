@@ -25,7 +25,7 @@ type RunOptions struct {
 	Directory string
 	// BasePort is the first port of the devnet. 0 selects free ports.
 	BasePort int
-	// Fee is every transfer's fee and the devnet's minimum fee.
+	// Fee is the devnet's minimum fee.
 	Fee protocol.Amount
 	// PreviousBinary is deployment.Options.PreviousBinary.
 	PreviousBinary string

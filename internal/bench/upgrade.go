@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/proofrelay/proofrelay/internal/bench/deployment"
 	"github.com/proofrelay/proofrelay/internal/bench/faults"
 	"github.com/proofrelay/proofrelay/internal/bench/scenario"
 	"github.com/proofrelay/proofrelay/internal/devnet"
@@ -25,7 +24,7 @@ func newInjector(network *devnet.Devnet, processes []*devnet.Process, planned []
 	injector.Upgrade = func(process *devnet.Process) error {
 		manifestMutex.Lock()
 		defer manifestMutex.Unlock()
-		deployment.AssignCurrentBinary(process)
+		process.Executable = "" // This selects the current binary.
 		// After a reboot, the previous binary must not open data that the current one has migrated.
 		return network.Save()
 	}

@@ -2,7 +2,8 @@
 // every payment, refund, fee and deposit to the genesis balances, and compares the result with
 // the proven balances at the end of a run.
 //
-// It assumes that every transfer pays the same fee, and that the validator sets do not change.
+// It takes each transfer's fee from the block, which package tracker compares with the signed one. It derives refunds and
+// settlement shares from the packets, so they do not depend on the ledger's SettlementsPaid event.
 package balancecheck
 
 import (
@@ -26,7 +27,6 @@ const (
 
 // Checker holds the expected balances of a sample on both ledgers.
 type Checker struct {
-	fee        protocol.Amount
 	violations *violation.Log
 
 	mutex   sync.Mutex
@@ -39,6 +39,7 @@ type ledgerState struct {
 	accounts map[protocol.Address]*account
 	// unsettled holds each batch until its payments are settled.
 	unsettled map[protocol.BatchID]*sentBatch
+	feeSplit  feeSplit
 }
 
 type account struct {
@@ -52,8 +53,8 @@ type sentBatch struct {
 }
 
 // New returns a checker for blocks from height 1 on.
-func New(sample Sample, fee protocol.Amount, violations *violation.Log) *Checker {
-	checker := &Checker{fee: fee, violations: violations}
+func New(sample Sample, violations *violation.Log) *Checker {
+	checker := &Checker{violations: violations}
 	for index, ledger := range scenario.Ledgers {
 		state := ledgerState{id: ledger.ID, accounts: map[protocol.Address]*account{}, unsettled: map[protocol.BatchID]*sentBatch{}}
 		for address, isFunded := range sample {
@@ -75,10 +76,14 @@ func (c *Checker) ConsumeBlock(_ context.Context, block *follower.ObservedBlock)
 	defer c.mutex.Unlock()
 	host := &c.ledgers[block.LedgerIndex]
 	host.height = block.Height()
+	if err := host.feeSplit.addBlock(block); err != nil {
+		c.violations.Addf("P3", "%s block %d: %v", host.id, host.height, err)
+	}
+	transferFees := block.ListTransferFees()
 	for index := 0; index < len(block.Events) && err == nil; index++ {
 		switch event := block.Events[index].(type) {
 		case *protocol.BatchSent:
-			err = c.applySent(host, event)
+			err = c.applySent(host, event, transferFees[event.Batch.BatchID])
 		case *protocol.BatchReceived:
 			err = host.applyReceived(protocol.Route{SourceID: c.ledgers[1-block.LedgerIndex].id, DestinationID: host.id}, event)
 		case *protocol.BatchSettled:
@@ -96,12 +101,13 @@ func addAmounts(left, right protocol.Amount) protocol.Amount {
 	return sum
 }
 
-func (c *Checker) applySent(host *ledgerState, event *protocol.BatchSent) error {
+func (c *Checker) applySent(host *ledgerState, event *protocol.BatchSent, fees []protocol.Amount) error {
 	batch := &sentBatch{BatchSent: event}
-	err := event.Batch.ScanPackets(event.Packets, func(_ int, packet protocol.Packet, _ []byte) {
-		if !packet.IsCloseMarker() {
+	err := event.Batch.ScanPackets(event.Packets, func(index int, packet protocol.Packet, _ []byte) {
+		// The audit reports a packet that has no transaction.
+		if !packet.IsCloseMarker() && index < len(fees) {
 			batch.unsettledCount++
-			c.debitAccount(host, packet.Sender, packet.Denom, addAmounts(packet.Amount, c.fee))
+			c.debitAccount(host, packet.Sender, packet.Denom, addAmounts(packet.Amount, fees[index]))
 		}
 	})
 	if batch.unsettledCount > 0 {
@@ -130,6 +136,12 @@ func (c *Checker) applyLocalEvent(host *ledgerState, event protocol.Event) {
 	case *protocol.ValidatorFeesPaid:
 		for _, payment := range event.Payments {
 			host.creditAccount(payment.Receiver, payment.Denom, payment.Amount)
+		}
+	case *protocol.PaymentsRecorded:
+		for index := range event.Payments {
+			if payment := &event.Payments[index]; payment.Kind == protocol.OperationCancelPayment {
+				c.debitAccount(host, payment.Sender, payment.Cancel.FeeDenom, payment.Cancel.Fee)
+			}
 		}
 	case *protocol.DenomListed:
 		host.creditAccount(event.Receiver, event.Denom, event.Supply)
@@ -183,24 +195,4 @@ func (l *ledgerState) applySettled(event *protocol.BatchSettled) error {
 			l.creditAccount(event.FeeReceiver, packet.Denom, packet.Fee)
 		}
 	})
-}
-
-// CheckFeeSplit records a violation unless the income of a ledger's validators, which must be in the sample,
-// is proportional to their power. Each carries less than one base unit forward.
-func (c *Checker) CheckFeeSplit(ledgerIndex int, validators protocol.ValidatorSet) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	host := &c.ledgers[ledgerIndex]
-	for _, first := range validators {
-		for denom, firstIncome := range host.accounts[first.PublicKey.Address()].balances {
-			for _, second := range validators {
-				secondIncome := host.accounts[second.PublicKey.Address()].balances[denom]
-				if firstIncome.Float64()/float64(first.Power) > (secondIncome.Float64()+1)/float64(second.Power) {
-					c.violations.Addf("P3", "validator %s of %s earned %s %s with power %d, but %s earned %s with power %d",
-						first.PublicKey, host.id, firstIncome, denom, first.Power, second.PublicKey, secondIncome, second.Power)
-					return
-				}
-			}
-		}
-	}
 }

@@ -20,8 +20,16 @@ func TestBalancesMustEqualTheSumOfOutcomes(t *testing.T) {
 	packet := protocol.Packet{Sender: sender, Payment: protocol.Payment{Receiver: receiver, Denom: "uosp", Amount: protocol.NewAmount(100), Fee: protocol.NewAmount(3)}, TimeoutHeight: 9}
 	header := protocol.BatchHeader{PacketCount: 2}
 	body := followertest.EncodePackets(packet, packet)
-	// Two transfers of 100 with fee 10: one is credited, and one is refunded with its delivery share.
-	const senderBalance = accounts.InitialBalance - 2*110 + 103
+	// Two transfers of 100 with the fees 10 and 11: one is credited, and one is refunded with its delivery share.
+	// A cancel costs 6.
+	const senderBalance = accounts.InitialBalance - 110 - 111 + 103 - 6
+	included := &protocol.TransactionsIncluded{Transactions: []protocol.IncludedTransaction{
+		{Kind: protocol.OperationTransfer, Fee: protocol.NewAmount(10)},
+		{Kind: protocol.OperationTransfer, Fee: protocol.NewAmount(11), PacketIndex: 1},
+	}}
+	cancel := &protocol.PaymentsRecorded{Payments: []protocol.RecordedPayment{{
+		Sender: sender, Kind: protocol.OperationCancelPayment, Cancel: protocol.CancelPayment{FeeDenom: "uosp", Fee: protocol.NewAmount(6)},
+	}}}
 	for name, test := range map[string]struct {
 		ledgerIndex        int
 		address            protocol.Address
@@ -35,11 +43,11 @@ func TestBalancesMustEqualTheSumOfOutcomes(t *testing.T) {
 		"double credit":    {kestrelIndex, receiver, map[string]uint64{"osprey/uosp": 200}, 1},
 		"unexpected denom": {ospreyIndex, receiver, map[string]uint64{"uosp": 1}, 1},
 	} {
-		checker := New(Sample{sender: true, receiver: false}, protocol.NewAmount(10), new(violation.Log))
-		commitBlock := func(ledgerIndex int, height uint64, event protocol.Event) {
-			require.NoError(t, checker.ConsumeBlock(t.Context(), followertest.NewBlock(ledgerIndex, height, time.Time{}, event)))
+		checker := New(Sample{sender: true, receiver: false}, new(violation.Log))
+		commitBlock := func(ledgerIndex int, height uint64, events ...protocol.Event) {
+			require.NoError(t, checker.ConsumeBlock(t.Context(), followertest.NewBlock(ledgerIndex, height, time.Time{}, events...)))
 		}
-		commitBlock(ospreyIndex, 1, &protocol.BatchSent{Batch: header, Packets: body})
+		commitBlock(ospreyIndex, 1, &protocol.BatchSent{Batch: header, Packets: body}, included, cancel)
 		commitBlock(kestrelIndex, 1, &protocol.BatchReceived{Batch: header, Packets: body, Credited: protocol.Bitmap{0b01}})
 		commitBlock(ospreyIndex, 2, &protocol.BatchSettled{Batch: header, Acknowledged: protocol.Bitmap{0b01}})
 		commitBlock(ospreyIndex, 3, &protocol.BatchSettled{Batch: header, Refunded: protocol.Bitmap{0b10}})
@@ -56,19 +64,22 @@ func TestBalancesMustEqualTheSumOfOutcomes(t *testing.T) {
 	}
 }
 
-func TestValidatorIncomeMustBeProportionalToPower(t *testing.T) {
-	validators := protocol.ValidatorSet{{PublicKey: protocol.PublicKey{1}, Power: 1}, {PublicKey: protocol.PublicKey{2}, Power: 3}}
-	for incomes, expectedViolations := range map[[2]uint64]uint64{{10, 30}: 0, {10, 32}: 0, {11, 29}: 1, {0, 40}: 1} {
-		sample := make(Sample)
-		event := new(protocol.ValidatorFeesPaid)
-		for index, validator := range validators {
-			sample[validator.PublicKey.Address()] = false
-			coin := protocol.Coin{Denom: "ukes", Amount: protocol.NewAmount(incomes[index])}
-			event.Payments = append(event.Payments, protocol.FeePayment{Receiver: validator.PublicKey.Address(), Coin: coin})
+func TestValidatorIncomeMustBeProportionalToTheCurrentPower(t *testing.T) {
+	for incomes, expectedViolations := range map[[3]uint64]uint64{{10, 30}: 0, {10, 32}: 0, {11, 29}: 1, {0, 40}: 1, {20, 20}: 1, {10, 30, 1}: 1} {
+		checker := New(nil, new(violation.Log))
+		payFees := func(secondPower uint64, amounts [3]uint64) {
+			event := new(protocol.ValidatorFeesPaid)
+			for index, amount := range amounts {
+				if coin := (protocol.Coin{Denom: "ukes", Amount: protocol.NewAmount(amount)}); amount > 0 {
+					event.Payments = append(event.Payments, protocol.FeePayment{Receiver: protocol.PublicKey{byte(index)}.Address(), Coin: coin})
+				}
+			}
+			block := followertest.NewBlock(0, 1, time.Time{}, event)
+			block.FeeValidators = protocol.ValidatorSet{{PublicKey: protocol.PublicKey{0}, Power: 1}, {PublicKey: protocol.PublicKey{1}, Power: secondPower}}
+			require.NoError(t, checker.ConsumeBlock(t.Context(), block))
 		}
-		checker := New(sample, protocol.NewAmount(3), new(violation.Log))
-		require.NoError(t, checker.ConsumeBlock(t.Context(), followertest.NewBlock(0, 1, time.Time{}, event)))
-		checker.CheckFeeSplit(0, validators)
+		payFees(1, [3]uint64{50, 50})
+		payFees(3, incomes)
 		_, violationCount := checker.violations.List()
 		require.Equal(t, expectedViolations, violationCount, incomes)
 	}

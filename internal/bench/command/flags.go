@@ -30,7 +30,7 @@ func addReportFlag(command *cobra.Command, path *string) {
 }
 
 func addFeeFlag(command *cobra.Command, fee *protocol.Amount) {
-	command.Flags().TextVar(fee, "fee", protocol.NewAmount(devnet.DefaultMinimumFee), "`AMOUNT` of every transfer's fee and of the minimum fee, in base units")
+	command.Flags().TextVar(fee, "fee", protocol.NewAmount(devnet.DefaultMinimumFee), "`AMOUNT` of the minimum fee, which an ordinary transfer pays, in base units")
 }
 
 func addTimeFlag(command *cobra.Command, instant *time.Time, name, usage string) {
@@ -47,5 +47,5 @@ func addTimeFlag(command *cobra.Command, instant *time.Time, name, usage string)
 }
 
 func addPreviousBinaryFlag(command *cobra.Command, path *string) {
-	command.Flags().StringVar(path, "previous-binary", "", "proofrelay `FILE` of release 0.2.0, which processes run until their upgrade fault")
+	command.Flags().StringVar(path, "previous-binary", "", "proofrelay `FILE` of release 0.3.0, which processes run until their upgrade fault")
 }

@@ -89,3 +89,18 @@ func TestNewAndOnlineWalletsUseTLSAcrossSitesAndACut(t *testing.T) {
 	require.InDelta(t, result.CreditLatency[slowest.Source].Max, slowest.Latency, 0.002)
 	require.IsIncreasing(t, []float64{slowest.Scheduled, slowest.Signed, slowest.Saved.Time, slowest.Credited.Time, slowest.Verified})
 }
+
+func TestPaymentThatIsSignedTwiceCountsAsOneTransfer(t *testing.T) {
+	w := newWorkspace(t, `"gateways": 2, "initial_payment_ids": 1000, "online_wallets": 2, "load": [
+			{"source": "kestrel", "rate": 100, "duration_s": 2, "payment_ids": true, "repeated_fraction": 1, "name": "batch"},
+			{"source": "kestrel", "rate": 10, "duration_s": 2, "payment_ids": true, "repeated_fraction": 0.5, "client": "wallet"},
+			{"source": "osprey", "rate": 10, "duration_s": 2, "payment_ids": true, "repeated_fraction": 0.5, "client": "online", "fee_multiple": 2},
+			{"source": "osprey", "rate": 50, "duration_s": 2, "fee_multiple": 10, "name": "unkeyed"}],
+		"require": {"wallet.failed": [0, 0], "wallet.completed": [10, null], "repeated_payment_ids": [0, 0]}`)
+	w.startCommand(runCommandLine).requireExit(exitPassed)
+	result := w.loadReport("report.json")
+	require.Equal(t, result.Offered, result.Credited)
+	require.Equal(t, result.Offered-result.Phases["unkeyed"].Offered, result.ExecutedPaymentIDs)
+	require.Positive(t, result.LoadGenerator.RepeatedTransactions)
+	require.Greater(t, result.Fees.ByBehavior["honest"].Total, float64(20*result.Phases["unkeyed"].Credited), "a fee of 30 has two shares of 10")
+}

@@ -31,6 +31,7 @@ var behaviors = map[string]func(a *actor, ctx context.Context){
 	"expiring":           (*actor).offerExpiringTransfers,
 	"channel_flood":      (*actor).floodChannels,
 	"dust":               (*actor).offerDust,
+	"clustered_dust":     (*actor).offerClusteredDust,
 	"invalid_signatures": (*actor).offerInvalidSignatures,
 	"heavy_reads":        (*actor).holdLargeReads,
 }

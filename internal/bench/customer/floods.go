@@ -24,7 +24,11 @@ const (
 	invalidRate         = 20_000
 )
 
-const channelTimeout = 5 * time.Minute
+const (
+	channelTimeout = 5 * time.Minute
+	// dustClusterSize addresses differ only in their last byte.
+	dustClusterSize = 17
+)
 
 func (a *actor) signOpenChannel() []byte {
 	denom := a.ledger.Config().Denoms[0]
@@ -70,14 +74,39 @@ func (a *actor) floodChannels(ctx context.Context) {
 }
 
 func (a *actor) offerDust(ctx context.Context) {
-	a.offerAtRate(ctx, dustRate, func() []byte {
-		// Random content keeps a store from compressing the memo away.
-		var random [protocol.AddressSize + protocol.MaxMemoSize*3/4]byte
-		_, _ = cryptorand.Read(random[:]) // crypto/rand.Read never returns an error.
-		payment := a.newPayment(protocol.Address(random[:protocol.AddressSize]))
-		payment.Memo = base64.StdEncoding.EncodeToString(random[protocol.AddressSize:])
-		return a.signOperation(&protocol.Transfer{Payment: payment, TimeoutHeight: a.computeTimeoutHeight(client.DefaultTimeout)})
-	})
+	a.offerAtRate(ctx, dustRate, func() []byte { return a.signDust(generateAddress()) })
+}
+
+// offerClusteredDust pays groups of addresses with the longest possible common prefix.
+func (a *actor) offerClusteredDust(ctx context.Context) {
+	var mutex sync.Mutex
+	var previous protocol.Address
+	generateReceiver := func() protocol.Address {
+		mutex.Lock()
+		defer mutex.Unlock()
+		lastByte := &previous[protocol.AddressSize-1]
+		if *lastByte == 0 {
+			previous = generateAddress()
+			*lastByte = dustClusterSize
+		}
+		*lastByte--
+		return previous
+	}
+	a.offerAtRate(ctx, dustRate, func() []byte { return a.signDust(generateReceiver()) })
+}
+
+func generateAddress() (address protocol.Address) {
+	_, _ = cryptorand.Read(address[:]) // crypto/rand.Read never returns an error.
+	return address
+}
+
+func (a *actor) signDust(receiver protocol.Address) []byte {
+	// Random content keeps a store from compressing the memo away.
+	var random [protocol.MaxMemoSize * 3 / 4]byte
+	_, _ = cryptorand.Read(random[:]) // crypto/rand.Read never returns an error.
+	payment := a.newPayment(receiver)
+	payment.Memo = base64.StdEncoding.EncodeToString(random[:])
+	return a.signOperation(&protocol.Transfer{Payment: payment, TimeoutHeight: a.computeTimeoutHeight(client.DefaultTimeout)})
 }
 
 // offerInvalidSignatures offers half of its rate with an invalid signature, and half with forged approvals.

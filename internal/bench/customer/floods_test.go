@@ -103,3 +103,17 @@ func TestExpiringFindsTheLowestAdmittedTimeout(t *testing.T) {
 	}
 	require.Equal(t, map[uint64]int{1: 250, 2: 250, lowestAdmittedTimeout: 2000}, transferCounts)
 }
+
+func TestClusteredDustPaysGroupsThatDifferOnlyInTheLastByte(t *testing.T) {
+	pair := ledgertest.NewPair(t, ledgertest.Options{})
+	pair.Kestrel.CommitEmptyBlocks(1)
+	receivers, prefixes := make(map[protocol.Address]bool), make(map[string]bool)
+	for _, signed := range recordBehavior(t, pair, "clustered_dust") {
+		transaction, _ := protocol.DecodeTransaction(signed) // recordingValidator has decoded it.
+		receiver := transaction.Operation.(*protocol.Transfer).Receiver
+		receivers[receiver] = true
+		prefixes[string(receiver[:protocol.AddressSize-1])] = true
+	}
+	require.Len(t, receivers, 1000)
+	require.Len(t, prefixes, 1000/17+1)
+}

@@ -1,11 +1,8 @@
 package deployment
 
 import (
-	"errors"
 	"path/filepath"
-	"slices"
 
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/bench/scenario"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 )
@@ -15,9 +12,6 @@ const (
 	MisbehaveCommand     = "misbehave"
 	FaultyGatewayCommand = "misbehave-gateway"
 )
-
-// previousNetworkFileName is a relayer's network.toml in the format of release 0.2.0.
-const previousNetworkFileName = "previous-network.toml"
 
 // assignBehaviors edits the commands of relayers and gateways as definition requires.
 func assignBehaviors(network *devnet.Devnet, definition *scenario.Scenario) {
@@ -53,32 +47,6 @@ func assignPreviousBinary(network *devnet.Devnet, options Options) error {
 		if process.Role == devnet.RoleValidator || process.Group == devnet.HonestGroup || isUpgradedGateway {
 			process.Executable = path
 		}
-		if process.Group == devnet.HonestGroup {
-			setNetworkArgument(process, previousNetworkFileName)
-			err = errors.Join(err, writePreviousNetwork(process))
-		}
 	}
 	return err
-}
-
-// AssignCurrentBinary makes process run the current executable from its next start on.
-func AssignCurrentBinary(process *devnet.Process) {
-	process.Executable = ""
-	if process.Role == devnet.RoleRelayer {
-		setNetworkArgument(process, filepath.Base(process.NetworkPath()))
-	}
-}
-
-func setNetworkArgument(relayer *devnet.Process, fileName string) {
-	relayer.Arguments[slices.Index(relayer.Arguments, "--network")+1] = filepath.Join(relayer.Name, fileName)
-}
-
-// writePreviousNetwork lists one gateway per entry, as release 0.2.0 requires.
-func writePreviousNetwork(relayer *devnet.Process) error {
-	file, err := client.LoadNetwork(relayer.NetworkPath())
-	if err != nil {
-		return err
-	}
-	file.Gateways = file.ListGatewayURLs()
-	return file.Save(filepath.Join(relayer.Directory(), previousNetworkFileName))
 }

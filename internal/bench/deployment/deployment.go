@@ -4,8 +4,11 @@ package deployment
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -18,6 +21,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/bench/scenario"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/internal/genesis"
+	"github.com/proofrelay/proofrelay/internal/ledger/paymentlog"
 	"github.com/proofrelay/proofrelay/internal/validator/config"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -36,7 +40,7 @@ type Options struct {
 	Proxy *link.Proxy
 	// Cluster is nil for a devnet on this machine.
 	Cluster *Cluster
-	// PreviousBinary is the proofrelay of release 0.2.0, on which a scenario with activation_s starts.
+	// PreviousBinary is the proofrelay of release 0.3.0, on which a scenario with activation_s starts.
 	PreviousBinary string
 }
 
@@ -63,16 +67,18 @@ func buildLayout(definition *scenario.Scenario) devnet.Options {
 	layout.Relayers = definition.Relayers
 	layout.GatewayCount = definition.Gateways
 	layout.RelayersUseGateways = definition.Gateways > 0 && !definition.RelayersUseValidators
-	// Release 0.2.0 has no such listener.
-	layout.HasRelayListeners = !definition.HasAction(scenario.ActionUpgrade)
+	layout.HasRelayListeners = true
 	layout.GatewayOperatorCount = definition.GatewayOperators
-	layout.HasGatewayKeys = !definition.OmitGatewayKeys && len(definition.Activations) == 0 && !definition.HasAction(scenario.ActionUpgrade)
+	layout.HasGatewayKeys = !definition.OmitGatewayKeys
 	if len(definition.Activations) > 0 {
-		layout.GenesisVersion = protocol.Version2
+		layout.GenesisVersion = protocol.Version3
 	}
 	for index := range layout.Ledgers {
 		ledger := &layout.Ledgers[index]
 		ledger.ValidatorCount = definition.Validators[ledger.ID]
+		if definition.InitialPaymentIDs > 0 {
+			ledger.PaymentKeys = generatePaymentKeys(definition.InitialPaymentIDs)
+		}
 		if definition.LedgerParameters != protocol.NewDefaultLimits() {
 			ledger.Limits = &definition.LedgerParameters
 		}
@@ -81,6 +87,23 @@ func buildLayout(definition *scenario.Scenario) devnet.Options {
 		}
 	}
 	return layout
+}
+
+// generatePaymentKeys yields count ascending keys, which are the same on every host. Like hashes, they are spread over
+// the whole key space and do not compress.
+func generatePaymentKeys(count uint64) iter.Seq[paymentlog.Key] {
+	return func(yield func(paymentlog.Key) bool) {
+		source := rand.NewChaCha8([32]byte{})
+		stride := math.MaxUint64 / count
+		var key paymentlog.Key
+		for index := range count {
+			_, _ = source.Read(key[:]) // ChaCha8.Read never returns an error.
+			binary.BigEndian.PutUint64(key[:], index*stride+binary.BigEndian.Uint64(key[:])%stride)
+			if !yield(key) {
+				return
+			}
+		}
+	}
 }
 
 // Create writes the devnet. It starts no process.

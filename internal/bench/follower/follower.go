@@ -29,6 +29,8 @@ type ObservedBlock struct {
 	*client.Block
 	LedgerIndex int
 	Summary     *protocol.BlockSummary
+	// FeeValidators share the block's fees. A new set does that one block before it first signs.
+	FeeValidators protocol.ValidatorSet
 	// SeenAt is when this client had verified the block.
 	SeenAt time.Time
 	// CommitTime is the median time of the votes that finalized it.
@@ -51,6 +53,18 @@ func (b *ObservedBlock) ListChannelsClosedByRefund() (channelIDs []uint64) {
 		}
 	}
 	return channelIDs
+}
+
+// ListTransferFees returns the whole fee of each of the block's transfers, by batch and packet index. A close marker
+// has the fee 0, or no element.
+func (b *ObservedBlock) ListTransferFees() map[protocol.BatchID][]protocol.Amount {
+	feesByBatch := make(map[protocol.BatchID][]protocol.Amount)
+	for _, event := range b.Events {
+		if event, ok := event.(*protocol.TransactionsIncluded); ok {
+			audit.AddTransferFees(feesByBatch, event)
+		}
+	}
+	return feesByBatch
 }
 
 // Consumer processes one block. Each consumer runs on its own goroutine.
@@ -120,11 +134,18 @@ func (f *Follower) Run(ctx context.Context) error {
 
 func (f *Follower) downloadBlocks(ctx context.Context, ledgerIndex int, arrivals chan<- *ObservedBlock) error {
 	ledger := f.ledgers[ledgerIndex]
+	var feeValidators protocol.ValidatorSet
 	for verified, err := range ledger.FollowEvents(ctx, 1, protocol.ListEventKinds()...) {
 		if err != nil {
 			return fmt.Errorf("follow ledger %s: %w", ledger.ID(), err)
 		}
 		block := &ObservedBlock{Block: verified, LedgerIndex: ledgerIndex, SeenAt: time.Now(), CommitTime: verified.Header.CommitTime()}
+		if verified.Header.NextValidators != nil {
+			feeValidators = verified.Header.NextValidators
+		} else if feeValidators == nil {
+			feeValidators = ledger.GetValidators(verified.Header)
+		}
+		block.FeeValidators = feeValidators
 		schedule := ledger.Schedule()
 		block.SlotTime = schedule.GetNextSlotTime(verified.Header.Time())
 		block.BlockInterval = schedule.BlockInterval

@@ -5,6 +5,7 @@
 //	submitter       delivers it to the least busy validator, and to others if that one fails
 //	tracker         asks for another delivery when a block passes over an accepted submission, or its validator is lost
 //
+// The repeat of a payment ID goes once to a second validator, concurrently with the first request.
 // A transfer of a wallet goes to package wallet instead of the signer and the submitter.
 //
 // No step waits for an outcome. If the generator falls behind, its lag counts toward latency, which
@@ -42,7 +43,8 @@ type Options struct {
 	Scenario *scenario.Scenario
 	Workload *workload.Workload
 	Accounts *accounts.Set
-	Fee      protocol.Amount
+	// MinimumFee is that of every denom.
+	MinimumFee protocol.Amount
 	// Ledgers should not share connections with Follower, whose large responses would delay requests.
 	Ledgers  [2]*client.Ledger
 	Follower *follower.Follower
@@ -142,7 +144,7 @@ func (g *Generator) offerTransfers(transfers []assignedTransfer) {
 	for index := range transfers {
 		transfer := &transfers[index]
 		if transfer.PrefersVoucher {
-			source.signer.vouchers.substituteVoucher(&transfer.Transfer, g.options.Fee)
+			source.signer.vouchers.substituteVoucher(&transfer.Transfer, transfer.ComputeFee(g.options.MinimumFee))
 		}
 		if transfer.IsWallet {
 			source.signer.startWallet(transfer)

@@ -2,6 +2,7 @@ package load
 
 import (
 	"cmp"
+	"crypto/rand"
 	"time"
 
 	"github.com/proofrelay/proofrelay/client"
@@ -14,7 +15,7 @@ import (
 )
 
 const (
-	typicalTransactionSize = 208
+	typicalTransactionSize = 226
 	// unreachableAfter is how long after its block interval a ledger's tip counts as stale.
 	unreachableAfter = 5 * time.Second
 )
@@ -81,26 +82,26 @@ func (s *signer) newTransaction(operation protocol.Operation, now time.Time) pro
 	}
 }
 
-// signSubmission signs the operation that getOperation returns for each of transfers, which need only their
-// Sender and Record.
-func (s *signer) signSubmission(transfers []tracker.Transfer, getOperation func(index int) *protocol.Transfer) *tracker.Submission {
-	transaction := s.newTransaction(nil, time.Now())
-	buffer := make([]byte, 0, typicalTransactionSize*len(transfers))
-	for index := range transfers {
-		operation := getOperation(index)
-		transaction.Operation = operation
+// signTransfer completes transaction, which has the operation of transfer, and appends each signed encoding to buffer.
+func (s *signer) signTransfer(buffer *[]byte, transaction *protocol.Transaction, transfer *workload.Transfer) tracker.Transfer {
+	sign := func() protocol.SignedTransaction {
 		transaction.Nonce = protocol.GenerateNonce()
-		transfer := &transfers[index]
-		start := len(buffer)
-		buffer = s.options.Accounts.AppendSigned(buffer, &transaction, transfer.Sender)
-		transfer.Signed = buffer[start:]
-		transfer.ID = transfer.Signed.ID()
-		transfer.Record.PacketDigest = tracker.DigestPacket(buildPacket(operation, transaction.Sender()))
+		start := len(*buffer)
+		*buffer = s.options.Accounts.AppendSigned(*buffer, transaction, transfer.Sender)
+		return (*buffer)[start:]
 	}
-	return &tracker.Submission{
-		SourceIndex: s.sourceIndex, ValidUntilHeight: transaction.ValidUntilHeight,
-		Transfers: transfers, EndpointIndex: noEndpoint,
+	transaction.PaymentID = protocol.PaymentID{}
+	if transfer.HasPaymentID {
+		transaction.PaymentID = protocol.DerivePaymentID(rand.Text())
 	}
+	tracked := tracker.Transfer{Signed: sign(), Sender: transfer.Sender, Record: s.buildRecord(transfer)}
+	tracked.ID = tracked.Signed.ID()
+	tracked.Record.PacketDigest = tracker.DigestPacket(buildPacket(transaction.Operation.(*protocol.Transfer), transaction.Sender()))
+	if transfer.IsRepeated {
+		repeated := sign()
+		tracked.Repeats = []tracker.Repeat{{ID: repeated.ID(), Signed: repeated, PacketDigest: tracked.Record.PacketDigest}}
+	}
+	return tracked
 }
 
 func buildPacket(operation *protocol.Transfer, sender protocol.Address) protocol.Packet {
@@ -110,23 +111,29 @@ func buildPacket(operation *protocol.Transfer, sender protocol.Address) protocol
 }
 
 func (s *signer) signTransfers(transfers []assignedTransfer) *tracker.Submission {
+	now := time.Now()
+	schedule := s.options.Ledgers[1-s.sourceIndex].Schedule()
+	destinationHeight := estimateHeight(s.getDestinationTip(), schedule.BlockInterval, now)
+	operation := new(protocol.Transfer)
+	transaction := s.newTransaction(operation, now)
+	buffer := make([]byte, 0, typicalTransactionSize*len(transfers))
 	tracked := make([]tracker.Transfer, len(transfers))
 	for index := range transfers {
-		tracked[index] = tracker.Transfer{Sender: transfers[index].Sender, Record: s.buildRecord(&transfers[index].Transfer)}
+		transfer := &transfers[index]
+		*operation = s.buildOperation(transfer)
+		operation.TimeoutHeight = destinationHeight + 1 + schedule.CountBlocks(cmp.Or(transfer.Timeout, client.DefaultTimeout))
+		tracked[index] = s.signTransfer(&buffer, &transaction, &transfer.Transfer)
 	}
-	schedule := s.options.Ledgers[1-s.sourceIndex].Schedule()
-	destinationHeight := estimateHeight(s.getDestinationTip(), schedule.BlockInterval, time.Now())
-	operation := new(protocol.Transfer)
-	return s.signSubmission(tracked, func(index int) *protocol.Transfer {
-		*operation = s.buildOperation(&transfers[index])
-		timeout := cmp.Or(transfers[index].Timeout, client.DefaultTimeout)
-		operation.TimeoutHeight = destinationHeight + 1 + schedule.CountBlocks(timeout)
-		return operation
-	})
+	return &tracker.Submission{
+		SourceIndex: s.sourceIndex, ValidUntilHeight: transaction.ValidUntilHeight, Transfers: tracked, EndpointIndex: noEndpoint,
+	}
 }
 
 func (s *signer) buildRecord(transfer *workload.Transfer) tracker.Record {
-	return tracker.Record{Offset: transfer.Offset, PhaseIndex: transfer.PhaseIndex, Voucher: s.describeMint(transfer)}
+	return tracker.Record{
+		Offset: transfer.Offset, PhaseIndex: transfer.PhaseIndex, Voucher: s.describeMint(transfer),
+		Fee: transfer.ComputeFee(s.options.MinimumFee),
+	}
 }
 
 // startWallet hands transfer to a wallet, which signs it itself.
@@ -144,6 +151,8 @@ func (s *signer) startWallet(transfer *assignedTransfer) {
 		Fee:                 operation.Fee.String(),
 		ChannelID:           operation.ChannelID,
 		Timeout:             transfer.Timeout,
+		HasPaymentID:        transfer.HasPaymentID,
+		IsRepeated:          transfer.IsRepeated,
 		IsFirstTimeReceiver: s.options.IsNewNetwork && transfer.FirstTimeReceiver != protocol.Address{},
 	})
 }
@@ -153,7 +162,7 @@ func (s *signer) buildOperation(transfer *assignedTransfer) protocol.Transfer {
 		Receiver: transfer.FirstTimeReceiver,
 		Denom:    s.denomNames[transfer.Denom.HomeIndex][transfer.Denom.Index],
 		Amount:   transfer.Amount,
-		Fee:      s.options.Fee,
+		Fee:      transfer.ComputeFee(s.options.MinimumFee),
 	}}
 	if operation.Receiver == (protocol.Address{}) {
 		operation.Receiver = s.options.Accounts.GetAddress(transfer.Receiver)

@@ -5,10 +5,15 @@ import (
 	"time"
 
 	"github.com/proofrelay/proofrelay/internal/bench/histogram"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // Statistics describes the generator's own behavior.
 type Statistics struct {
+	// RepeatedTransactions counts the repeats of a payment ID that an endpoint answered.
+	RepeatedTransactions uint64
+	// Refusals counts the transactions that an answered request refused, by code. A retried one counts each time.
+	Refusals map[string]uint64
 	// Lag runs, per transfer, from the scheduled time until it is signed and ready to send.
 	Lag histogram.Histogram
 	// RequestLatency covers answered requests, and OverloadLatency those refused with
@@ -43,4 +48,16 @@ func (r *statisticsRecorder) updateStatistics(edit func(statistics *Statistics))
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	edit(&r.value)
+}
+
+func (s *Statistics) countRefusals(rejections []error) {
+	for _, rejection := range rejections {
+		if rejection == nil {
+			continue
+		}
+		if s.Refusals == nil {
+			s.Refusals = make(map[string]uint64)
+		}
+		s.Refusals[string(protocol.GetRejectionCode(rejection))]++
+	}
 }

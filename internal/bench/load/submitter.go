@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -48,6 +49,8 @@ type delivery struct {
 // deliverSubmission returns once each unsaved transfer of submission is accepted by one endpoint or rejected
 // by more than a third of them, or when ctx ends.
 func (s *submitter) deliverSubmission(ctx context.Context, submission *tracker.Submission) {
+	var repeats sync.WaitGroup
+	defer repeats.Wait()
 	defer func() { s.tracker.FinishDelivery(submission, time.Now()) }()
 	current := &delivery{
 		sourceIndex:     submission.SourceIndex,
@@ -60,9 +63,14 @@ func (s *submitter) deliverSubmission(ctx context.Context, submission *tracker.S
 		if err != nil {
 			return
 		}
+		if submission.EndpointIndex == noEndpoint {
+			if repeated := listRepeats(transfers); len(repeated) > 0 {
+				repeats.Go(func() { s.sendRepeats(ctx, index, repeated) })
+			}
+		}
 		submission.EndpointIndex = index
 		var delay time.Duration
-		if rejections, err := s.sendRequest(ctx, index, transfers); err == nil {
+		if rejections, err := s.sendRequest(ctx, index, listTransactions(transfers)); err == nil {
 			avoidedIndexes = append(avoidedIndexes, index)
 			transfers, delay = s.recordResults(current, transfers, rejections)
 		} else {
@@ -100,12 +108,43 @@ func getRetryDelay(err error) time.Duration {
 	return cmp.Or(delay, overloadSuspension)
 }
 
-// sendRequest submits transfers to the acquired endpoint at index, and releases it.
-func (s *submitter) sendRequest(ctx context.Context, index int, transfers []*tracker.Transfer) ([]error, error) {
+func listTransactions(transfers []*tracker.Transfer) [][]byte {
 	transactions := make([][]byte, len(transfers))
-	for transferIndex, transfer := range transfers {
-		transactions[transferIndex] = transfer.Signed
+	for index, transfer := range transfers {
+		transactions[index] = transfer.Signed
 	}
+	return transactions
+}
+
+func listRepeats(transfers []*tracker.Transfer) (transactions [][]byte) {
+	for _, transfer := range transfers {
+		for _, repeat := range transfer.Repeats {
+			transactions = append(transactions, repeat.Signed)
+		}
+	}
+	return transactions
+}
+
+// sendRepeats submits transactions once, to another endpoint than the one at firstIndex. It retries nothing, because
+// the delivery of their transfers continues until one transaction of each is saved.
+func (s *submitter) sendRepeats(ctx context.Context, firstIndex int, transactions [][]byte) {
+	index, err := s.endpoints.acquireEndpoint(ctx, []int{firstIndex})
+	if err != nil {
+		return
+	}
+	if rejections, err := s.sendRequest(ctx, index, transactions); err == nil {
+		s.statistics.updateStatistics(func(statistics *Statistics) { statistics.RepeatedTransactions += uint64(len(rejections)) })
+	}
+}
+
+// isLostRace reports whether another transaction with the same payment ID is pooled or executed.
+func isLostRace(rejection error) bool {
+	code := protocol.GetRejectionCode(rejection)
+	return code == protocol.CodePaymentIDPending || code == protocol.CodePaymentIDUsed
+}
+
+// sendRequest submits transactions to the acquired endpoint at index, and releases it.
+func (s *submitter) sendRequest(ctx context.Context, index int, transactions [][]byte) ([]error, error) {
 	requestCtx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	start := time.Now()
@@ -119,6 +158,7 @@ func (s *submitter) sendRequest(ctx context.Context, index int, transfers []*tra
 		switch {
 		case err == nil:
 			statistics.RequestLatency.Record(latency)
+			statistics.countRefusals(rejections)
 		case connect.CodeOf(err) == connect.CodeResourceExhausted:
 			statistics.OverloadLatency.Record(latency)
 			if !s.dropOnOverload {
@@ -145,7 +185,7 @@ func (s *submitter) recordResults(current *delivery, transfers []*tracker.Transf
 	accepted := transfers[:0]
 	for index, transfer := range transfers {
 		switch code := protocol.GetRejectionCode(rejections[index]); {
-		case rejections[index] == nil:
+		case rejections[index] == nil || (len(transfer.Repeats) > 0 && isLostRace(rejections[index])):
 			accepted = append(accepted, transfer)
 		case code == tracker.ReasonOverloaded && current.mayDrop:
 			s.tracker.Reject(transfer, code)

@@ -19,8 +19,8 @@ import (
 type Collector struct {
 	mutex   sync.Mutex
 	ledgers [2]ledgerState
-	// paidPackets counts, by fee receiver, the packets delivered plus the packets settled.
-	paidPackets    map[protocol.Address]uint64
+	// incomes sums the delivery and settlement shares by fee receiver.
+	incomes        map[protocol.Address]float64
 	maxHeaderDelay int
 }
 
@@ -28,6 +28,8 @@ type ledgerState struct {
 	ledger              *client.Ledger
 	history             blockHistory
 	sentPackets         uint64
+	relayShares         relayShares
+	failedRounds        uint64
 	closedChannelIDs    map[uint64]bool
 	deletedChannelCount int
 	// receiptHeights holds this ledger's height of each receipt that is not acknowledged yet.
@@ -40,9 +42,11 @@ type ledgerState struct {
 
 // NewCollector returns a collector for blocks from height 1 on.
 func NewCollector(ledgers [2]*client.Ledger) *Collector {
-	collector := &Collector{paidPackets: map[protocol.Address]uint64{}}
+	collector := &Collector{incomes: map[protocol.Address]float64{}}
 	for index, ledger := range ledgers {
-		collector.ledgers[index] = ledgerState{ledger: ledger, receiptHeights: map[protocol.BatchID]uint64{}, closedChannelIDs: map[uint64]bool{}}
+		collector.ledgers[index] = ledgerState{
+			ledger: ledger, receiptHeights: map[protocol.BatchID]uint64{}, closedChannelIDs: map[uint64]bool{}, relayShares: relayShares{},
+		}
 	}
 	return collector
 }
@@ -57,6 +61,8 @@ func (c *Collector) ConsumeBlock(_ context.Context, block *follower.ObservedBloc
 	host.slotToCommit.Record(block.CommitTime.Sub(slotTime))
 	host.commitToClient.Record(block.SeenAt.Sub(block.CommitTime))
 	host.uninspected = append(host.uninspected, blockEffects{header: block.Header, counts: countEffects(block.Events)})
+	host.failedRounds += block.Header.Commit.Round
+	host.relayShares.addBatches(block.ListTransferFees())
 	noteNeededHeader := func(height uint64) {
 		c.maxHeaderDelay = max(c.maxHeaderDelay, host.history.countHeaderDelay(counterparty.history, height))
 	}
@@ -76,10 +82,10 @@ func (c *Collector) ConsumeBlock(_ context.Context, block *follower.ObservedBloc
 			}
 		case *protocol.BatchReceived:
 			host.receiptHeights[event.Batch.BatchID] = block.Height()
-			c.paidPackets[event.FeeReceiver] += uint64(event.Credited.Count())
+			c.incomes[event.FeeReceiver] += counterparty.relayShares.sumShares(event.Batch.BatchID, event.Credited)
 			noteNeededHeader(event.Batch.SourceHeight)
 		case *protocol.BatchSettled:
-			c.paidPackets[event.FeeReceiver] += uint64(event.Acknowledged.Count() + event.Refunded.Count())
+			c.incomes[event.FeeReceiver] += host.relayShares.settleBatch(event)
 			noteNeededHeader(event.ProofHeight)
 			noteNeededHeader(counterparty.receiptHeights[event.Batch.BatchID])
 			delete(counterparty.receiptHeights, event.Batch.BatchID)
@@ -98,25 +104,26 @@ func (c *Collector) CountSentPackets() [2]uint64 {
 	return [2]uint64{c.ledgers[0].sentPackets, c.ledgers[1].sentPackets}
 }
 
-// ResetBlockTimings discards the timings and header delays of the blocks so far, which precede the load.
+// ResetBlockTimings discards the timings, failed rounds and header delays of the blocks so far, which precede the load.
 func (c *Collector) ResetBlockTimings() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.maxHeaderDelay = 0
 	for index := range c.ledgers {
+		c.ledgers[index].failedRounds = 0
 		c.ledgers[index].slotToCommit = nil
 		c.ledgers[index].commitToClient = nil
 	}
 }
 
-// GetFigures returns the figures so far. Every transfer paid fee, and relayers names fee receivers.
-func (c *Collector) GetFigures(fee protocol.Amount, relayers []*devnet.Process) *report.RelayFigures {
+// GetFigures returns the figures so far. relayers names fee receivers.
+func (c *Collector) GetFigures(relayers []*devnet.Process) *report.RelayFigures {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	figures := &report.RelayFigures{
 		MaxHeaderDelayBlocks: c.maxHeaderDelay, RelayBytes: map[string]uint64{}, ClosedChannels: map[string]int{},
 		SlotToCommit: map[string]*report.Quantiles{}, CommitToClient: map[string]*report.Quantiles{},
-		DeletedChannels: map[string]int{}, Fees: summarizeFees(c.paidPackets, fee, relayers),
+		DeletedChannels: map[string]int{}, FailedRounds: map[string]uint64{}, Fees: summarizeFees(c.incomes, relayers),
 	}
 	var relayBytes, sentPackets uint64
 	for index := range c.ledgers {
@@ -124,6 +131,7 @@ func (c *Collector) GetFigures(fee protocol.Amount, relayers []*devnet.Process) 
 		figures.RelayBytes[state.ledger.ID()] = state.items.relayBytes
 		figures.ClosedChannels[state.ledger.ID()] = len(state.closedChannelIDs)
 		figures.DeletedChannels[state.ledger.ID()] = state.deletedChannelCount
+		figures.FailedRounds[state.ledger.ID()] = state.failedRounds
 		figures.RedundantRelayMessages += state.items.redundantCount
 
 		figures.SlotToCommit[state.ledger.ID()] = describeDurations(state.slotToCommit)

@@ -64,10 +64,19 @@ func TestFeesAreAttributedToRelayersAndBehaviors(t *testing.T) {
 		{Name: "relayer/honest/1", Group: "honest", PublicKey: protocol.PublicKey{2}},
 		{Name: "relayer/duplicate/0", Group: "duplicate", PublicKey: protocol.PublicKey{3}},
 	}
-	paidPackets := map[protocol.Address]uint64{relayers[0].PublicKey.Address(): 40, relayers[2].PublicKey.Address(): 10}
-	fees := summarizeFees(paidPackets, protocol.NewAmount(7), relayers)
+	incomes := map[protocol.Address]float64{relayers[0].PublicKey.Address(): 80, relayers[2].PublicKey.Address(): 20}
+	fees := summarizeFees(incomes, relayers)
 	require.Equal(t, map[string]float64{"relayer/honest/0": 80, "relayer/honest/1": 0, "relayer/duplicate/0": 20}, fees.ByRelayer)
 	require.Equal(t, &report.BehaviorFees{RelayerCount: 1, Total: 20, Mean: 20, Max: 20, RatioToHonest: new(0.5)}, fees.ByBehavior["duplicate"])
+}
+
+func TestEachPacketEarnsTheShareOfItsOwnFee(t *testing.T) {
+	shares := relayShares{}
+	shares.addBatches(map[protocol.BatchID][]protocol.Amount{{}: {protocol.NewAmount(7), protocol.NewAmount(30)}})
+	require.EqualValues(t, 2, shares.sumShares(protocol.BatchID{}, protocol.Bitmap{0b01}))
+	require.EqualValues(t, 2, shares.settleBatch(&protocol.BatchSettled{Acknowledged: protocol.Bitmap{0b01}}))
+	require.EqualValues(t, 10, shares.settleBatch(&protocol.BatchSettled{Refunded: protocol.Bitmap{0b10}}))
+	require.Empty(t, shares)
 }
 
 func TestItemsOfALyingEndpointAreNotCounted(t *testing.T) {

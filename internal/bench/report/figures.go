@@ -11,6 +11,8 @@ type RelayFigures struct {
 	MaxHeaderDelayBlocks   int               `json:"max_header_delay_blocks"`
 	RelayBytes             map[string]uint64 `json:"relay_bytes" keys:"ledger"`
 
+	// FailedRounds counts, by ledger, the consensus rounds from the start of the load that committed no block.
+	FailedRounds map[string]uint64 `json:"failed_rounds" keys:"ledger"`
 	// SlotToCommit runs from the start of a block's slot to the votes that finalize it, and
 	// CommitToClient from there until the harness has verified the block.
 	SlotToCommit   map[string]*Quantiles `json:"slot_to_commit_ms" keys:"ledger"`

@@ -78,6 +78,7 @@ func (r *Report) addShard(shard *Report) {
 	for name, phase := range shard.Phases {
 		merged := GetOrCreate(r.Phases, name)
 		merged.Add(phase.Counts)
+		merged.MissedSlots += phase.MissedSlots
 		merged.CreditLatency.AddSamples(phase.CreditLatency.Histogram)
 	}
 	for ledgerID, count := range shard.RefundedBySource {
@@ -100,6 +101,10 @@ func (g *LoadGenerator) addShard(shard *LoadGenerator) {
 	g.RequestLatency.AddSamples(shard.RequestLatency.Histogram)
 	g.OverloadLatency.AddSamples(shard.OverloadLatency.Histogram)
 	g.FailedRequests += shard.FailedRequests
+	g.RepeatedTransactions += shard.RepeatedTransactions
+	for code, count := range shard.Refusals {
+		g.Refusals[code] += count
+	}
 	g.ResubmittedRequests += shard.ResubmittedRequests
 	g.CPUSeconds = Round(g.CPUSeconds + shard.CPUSeconds)
 	g.PeakResidentBytes = max(g.PeakResidentBytes, shard.PeakResidentBytes)

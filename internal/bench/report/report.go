@@ -70,6 +70,9 @@ type Report struct {
 
 	LiveProtocolEntries uint64 `json:"live_protocol_entries"`
 	BalancesChecked     int    `json:"balances_checked"`
+	// ExecutedPaymentIDs counts the payment IDs that the blocks used, and RepeatedPaymentIDs those that they used twice.
+	ExecutedPaymentIDs uint64 `json:"executed_payment_ids"`
+	RepeatedPaymentIDs uint64 `json:"repeated_payment_ids"`
 	// FinalReplay and Rejoin are set if the scenario asks for them.
 	FinalReplay *FinalReplay `json:"final_replay,omitempty"`
 	Rejoin      *float64     `json:"rejoin_s,omitempty"`
@@ -101,6 +104,7 @@ type Counts struct {
 type Phase struct {
 	Counts
 	CreditLatency Latency `json:"credit_latency_s,omitzero"`
+	MissedSlots   uint64  `json:"missed_slots"`
 }
 
 // Latency is a distribution, in seconds.
@@ -134,6 +138,10 @@ type LoadGenerator struct {
 	ResubmittedRequests uint64  `json:"resubmitted_requests"`
 	CPUSeconds          float64 `json:"cpu_s"`
 	PeakResidentBytes   uint64  `json:"peak_resident_bytes"`
+	// RepeatedTransactions counts the batching client's second transactions of a payment ID that an endpoint answered.
+	RepeatedTransactions uint64 `json:"repeated_transactions"`
+	// Refusals counts, by code, each refusal of one transaction in an answered request, also if a retry succeeded.
+	Refusals map[string]uint64 `json:"refusals"`
 }
 
 // FinalReplay counts the messages about finished batches that were sent after the drain.
@@ -158,6 +166,7 @@ func New() *Report {
 		Version: FormatVersion, Violations: []violation.Violation{}, RejectedByReason: map[string]uint64{}, BlockIntervals: map[string]float64{},
 		CreditLatency: map[string]*Latency{}, SaveLatency: map[string]*Latency{}, Phases: map[string]*Phase{},
 		MisbehaviorAttempts: map[string]uint64{}, CustomersAccepted: map[string]uint64{}, MissedSlotsBySource: map[string]uint64{},
+		LoadGenerator:    LoadGenerator{Refusals: map[string]uint64{}},
 		RefundedBySource: map[string]uint64{scenario.Ledgers[0].ID: 0, scenario.Ledgers[1].ID: 0},
 	}
 }

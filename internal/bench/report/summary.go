@@ -38,8 +38,8 @@ func (r *Report) FormatSummary() string {
 		r.summarizeProcesses(addLine)
 	}
 	if r.RelayFigures != nil {
-		addLine("slot to commit ms (mean/p99): %s; commit to client: %s",
-			formatEntries(r.SlotToCommit, formatQuantiles), formatEntries(r.CommitToClient, formatQuantiles))
+		addLine("slot to commit ms (mean/p99): %s; commit to client: %s; failed rounds: %s",
+			formatEntries(r.SlotToCommit, formatQuantiles), formatEntries(r.CommitToClient, formatQuantiles), formatEntries(r.FailedRounds, formatNumber))
 		addLine("relay: %.1f bytes/transfer, header delay %d blocks, %d redundant messages, %d live entries",
 			r.RelayBytesPerTransfer, r.MaxHeaderDelayBlocks, r.RedundantRelayMessages, r.LiveProtocolEntries)
 	}
@@ -89,6 +89,13 @@ func (r *Report) summarizeTransfers(addLine func(string, ...any)) {
 	addLine("load generator: lag p99 %.3f s, request p99 %.3f s, %.0f CPU s, %d MB; requests: %d overloaded, %d failed, %d resubmitted",
 		generator.Lag.P99, generator.RequestLatency.P99, generator.CPUSeconds, generator.PeakResidentBytes/bytesPerMegabyte,
 		generator.OverloadLatency.Count, generator.FailedRequests, generator.ResubmittedRequests)
+	if len(generator.Refusals) > 0 {
+		addLine("refusals, including those that were retried: %s", formatEntries(generator.Refusals, formatNumber))
+	}
+	if r.ExecutedPaymentIDs > 0 {
+		addLine("payment IDs: %d executed, %d of them repeatedly; the batching client submitted %d twice",
+			r.ExecutedPaymentIDs, r.RepeatedPaymentIDs, generator.RepeatedTransactions)
+	}
 	if r.Wallet != nil {
 		r.Wallet.addSummaryLines(addLine, r.TLS)
 	}

@@ -80,10 +80,12 @@ type Scenario struct {
 	TraceClient Client `json:"trace_client"`
 	// WalletsPerConnection above 1 multiplexes wallets, as a reverse proxy does.
 	WalletsPerConnection int `json:"wallets_per_connection"`
-	// Activations, if set, starts the network at protocol version 2. It holds the offset at which each
-	// ledger's governance activates version 3.
+	// Activations, if set, starts the network at protocol version 3. It holds the offset at which each
+	// ledger's governance activates version 4.
 	Activations map[string]Seconds `json:"activation_s"`
 
+	// InitialPaymentIDs is the number of payment IDs of other senders that each ledger's genesis lists as used.
+	InitialPaymentIDs uint64 `json:"initial_payment_ids"`
 	// ValidatorSettings overrides keys of every validator.toml.
 	ValidatorSettings map[string]any `json:"validator_settings"`
 	// BlockIntervals overrides the block interval of a ledger, for functional tests.
@@ -141,6 +143,12 @@ type Phase struct {
 	// TransfersPerChannel, if set, is the number of transfers after which a sender replaces its own
 	// channel and closes the old one.
 	TransfersPerChannel int `json:"transfers_per_channel"`
+	// HasPaymentIDs gives each transfer a new payment ID. RepeatedFraction is the share of them that is signed and
+	// submitted twice.
+	HasPaymentIDs    bool    `json:"payment_ids"`
+	RepeatedFraction float64 `json:"repeated_fraction"`
+	// FeeMultiple, unless it is 0, is the fee as a multiple of the least that the transfer must pay.
+	FeeMultiple float64 `json:"fee_multiple"`
 
 	// Name, if set, gives the phase its own figures in the report. Phases may share a name.
 	Name string `json:"name"`

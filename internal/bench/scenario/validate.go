@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -23,8 +24,10 @@ const (
 	maxCores         = 1024
 	maxOnlineWallets = 10_000_000
 	// maxRoundTrip, in milliseconds, leaves time for a handshake within the 5 s after which a dial fails.
-	maxRoundTrip = 2000
-	maxCustomers = 32
+	maxRoundTrip   = 2000
+	maxCustomers   = 32
+	maxPaymentIDs  = 1_000_000_000
+	maxFeeMultiple = 1_000_000
 	// maxWalletsPerConnection is far above the streams that a server allows on one connection.
 	maxWalletsPerConnection = 10_000
 )
@@ -60,6 +63,7 @@ func checkLedgerMap[T ~int | ~float64](key string, values map[string]T, minimum,
 func (s *Scenario) validate(behaviors Behaviors) error {
 	failures := []error{
 		checkRange("accounts", s.Accounts, 1, maxAccounts),
+		checkRange("initial_payment_ids", s.InitialPaymentIDs, 0, maxPaymentIDs),
 		checkRange("drain_s", s.Drain, 0, MaxSeconds),
 		checkLedgerMap("idle_channels", s.IdleChannels, 0, maxChannels),
 		checkLedgerMap("closed_channels", s.ClosedChannels, 0, maxChannels),
@@ -142,6 +146,8 @@ func (s *Scenario) checkActivations() error {
 	switch {
 	case len(s.Activations) == 0 && s.HasAction(ActionUpgrade):
 		return fmt.Errorf("action %q requires activation_s", ActionUpgrade)
+	case len(s.Activations) > 0 && s.InitialPaymentIDs > 0:
+		return errors.New("initial_payment_ids requires a genesis of protocol version 4, but activation_s starts at version 3")
 	case len(s.Activations) == 1:
 		return errors.New("activation_s has 1 ledger, expected both")
 	}
@@ -160,6 +166,11 @@ func (s *Scenario) checkPhase(prefix string, phase *Phase) error {
 		checkRange(prefix+"own_channels", phase.OwnChannels, 0, min(uint64(s.Accounts), maxChannels)),
 		checkRange(prefix+"transfers_per_channel", phase.TransfersPerChannel, 0, math.MaxInt32),
 		checkRange(prefix+"first_time_fraction", phase.GetFirstTimeFraction(), 0, 1),
+		checkRange(prefix+"repeated_fraction", phase.RepeatedFraction, 0, 1),
+		checkRange(prefix+"fee_multiple", cmp.Or(phase.FeeMultiple, 1), 1, maxFeeMultiple),
+	}
+	if phase.RepeatedFraction > 0 && !phase.HasPaymentIDs {
+		failures = append(failures, fmt.Errorf("%srepeated_fraction requires payment_ids", prefix))
 	}
 	if phase.TransfersPerChannel > 0 && phase.OwnChannels == 0 {
 		failures = append(failures, fmt.Errorf("%stransfers_per_channel requires own_channels", prefix))

@@ -34,6 +34,8 @@ type Transfer struct {
 	// Sender is the index of the account that signed.
 	Sender uint64
 	Record Record
+	// Repeats are further transactions with the payment ID of Signed.
+	Repeats []Repeat
 
 	submission *Submission
 	// isResolved is set once the transfer is saved or finally rejected.
@@ -42,6 +44,15 @@ type Transfer struct {
 	mayBePooled bool
 	// rejection is a confirmed rejection that is not final yet.
 	rejection protocol.Code
+}
+
+// Repeat is a further transaction of a Transfer.
+type Repeat struct {
+	ID protocol.Hash
+	// Signed is nil if a wallet submits it.
+	Signed protocol.SignedTransaction
+	// PacketDigest replaces that of the Record if this transaction executes.
+	PacketDigest uint64
 }
 
 // Submission is the transfers of one request. All have the same source and validity.
@@ -78,6 +89,10 @@ func (t *Tracker) addSubmission(submission *Submission) {
 		transfer := &submission.Transfers[index]
 		transfer.submission = submission
 		source.unsaved[transfer.ID] = transfer
+		for _, repeat := range transfer.Repeats {
+			source.unsaved[repeat.ID] = transfer
+			transfer.mayBePooled = true // Nothing reports the answer to a repeat.
+		}
 	}
 }
 
@@ -126,7 +141,19 @@ func (t *Tracker) FinishDelivery(submission *Submission, now time.Time) {
 func (t *Tracker) resolveTransfer(transfer *Transfer) {
 	transfer.isResolved = true
 	transfer.submission.unresolvedCount--
-	delete(t.directions[transfer.submission.SourceIndex].unsaved, transfer.ID)
+	unsaved := t.directions[transfer.submission.SourceIndex].unsaved
+	delete(unsaved, transfer.ID)
+	for _, repeat := range transfer.Repeats {
+		delete(unsaved, repeat.ID)
+	}
+}
+
+// selectTransaction makes t describe its transaction with the given ID, which has executed.
+func (t *Transfer) selectTransaction(id protocol.Hash) {
+	if index := slices.IndexFunc(t.Repeats, func(repeat Repeat) bool { return repeat.ID == id }); index >= 0 {
+		t.ID = id
+		t.Record.PacketDigest = t.Repeats[index].PacketDigest
+	}
 }
 
 func (t *Tracker) finalizeRejection(transfer *Transfer, defaultReason protocol.Code) {
@@ -162,6 +189,11 @@ func (t *Tracker) applyInclusions(source *direction, block *follower.ObservedBlo
 			continue // applySent decides whether another client may have sent it.
 		}
 		t.resolveTransfer(transfer)
+		transfer.selectTransaction(included.ID)
+		if included.Fee != transfer.Record.Fee {
+			t.violations.Addf("P1", "transfer %s paid the fee %s at height %d, but its sender signed %s",
+				included.ID, included.Fee, block.Height(), transfer.Record.Fee)
+		}
 		source.addPacket(included, transfer.Record, block.CommitTime, saved)
 		group := t.getGroup(source.sourceIndex, &transfer.Record)
 		group.Saved++

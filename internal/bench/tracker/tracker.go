@@ -8,6 +8,8 @@
 // Invariants:
 //   - A transfer is rejected only once it can never be executed: no validator can hold it, or the
 //     source has passed its valid_until_height, or a permanent condition excludes it.
+//   - All transactions with one payment ID are one transfer. The first that executes saves it, and the tracker then
+//     expects none of the others.
 //   - A transfer with a final outcome is forgotten, so memory depends only on those in flight.
 package tracker
 
@@ -40,6 +42,8 @@ func digestBody(body []byte) uint64 { return maphash.Bytes(digestSeed, body) }
 // Record is what the tracker remembers of a transfer until its settlement. It holds no pointer.
 type Record struct {
 	PacketDigest uint64
+	// Fee is the whole signed fee, of which the packet has only the delivery share.
+	Fee protocol.Amount
 	// Offset is the scheduled submit time, from the start of the load.
 	Offset     time.Duration
 	PhaseIndex int
@@ -95,7 +99,8 @@ type Tracker struct {
 // direction holds the transfers in flight from one source ledger.
 type direction struct {
 	sourceIndex int
-	unsaved     map[protocol.Hash]*Transfer
+	// unsaved has an entry for each transaction of a transfer.
+	unsaved map[protocol.Hash]*Transfer
 	// submissions holds every submission with an unsaved transfer.
 	submissions []*Submission
 	batches     map[protocol.BatchID]*batch

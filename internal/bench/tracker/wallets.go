@@ -3,6 +3,7 @@ package tracker
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/proofrelay/proofrelay/protocol"
@@ -39,6 +40,8 @@ type WalletSignature struct {
 	ID                              protocol.Hash
 	ValidUntilHeight, TimeoutHeight uint64
 	SignedAt                        time.Time
+	// HasPaymentID means that the wallet may sign further transactions for its transfer, until it has a result.
+	HasPaymentID bool
 }
 
 // WalletResult is what a wallet reports when it disconnects.
@@ -71,6 +74,8 @@ type wallet struct {
 	result   *WalletResult
 	outcome  Outcome
 	signedAt time.Time
+	// validUntilHeight is the highest of the wallet's transactions.
+	validUntilHeight uint64
 	// history is nil until a block has credited the transfer.
 	history *History
 }
@@ -102,13 +107,24 @@ func (t *Tracker) RecordWalletSignature(walletID uint64, signature WalletSignatu
 	if tracked == nil {
 		return // The run has finished.
 	}
-	tracked.signedAt = signature.SignedAt
 	tracked.packet.TimeoutHeight = signature.TimeoutHeight
+	tracked.validUntilHeight = max(tracked.validUntilHeight, signature.ValidUntilHeight)
+	if transfer := tracked.transfer; transfer != nil {
+		if !transfer.isResolved {
+			transfer.Repeats = append(transfer.Repeats, Repeat{ID: signature.ID, PacketDigest: DigestPacket(tracked.packet)})
+			t.directions[tracked.sourceIndex].unsaved[signature.ID] = transfer
+		}
+		return
+	}
+	tracked.signedAt = signature.SignedAt
 	tracked.record.PacketDigest = DigestPacket(tracked.packet)
 	// The delivery stays in progress until the result, so the harness never resubmits for a wallet.
 	submission := &Submission{
 		SourceIndex: tracked.sourceIndex, ValidUntilHeight: signature.ValidUntilHeight,
 		Transfers: []Transfer{{ID: signature.ID, Record: tracked.record, mayBePooled: true}},
+	}
+	if signature.HasPaymentID {
+		submission.ValidUntilHeight = math.MaxUint64
 	}
 	tracked.transfer = &submission.Transfers[0]
 	t.addSubmission(submission)
@@ -135,6 +151,7 @@ func (t *Tracker) RecordWalletResult(walletID uint64, result WalletResult) {
 		t.countRejection(tracked.sourceIndex, &tracked.record, reason)
 		return
 	}
+	tracked.transfer.submission.ValidUntilHeight = tracked.validUntilHeight
 	if result.Outcome.Kind == OutcomeRejected || result.Outcome.Kind == "" {
 		tracked.transfer.rejection = reason
 		tracked.transfer.submission.deliveredAt = result.VerifiedAt

@@ -53,6 +53,8 @@ type Job struct {
 	Amount, Fee string
 	ChannelID   uint64
 	Timeout     time.Duration
+	// HasPaymentID makes the wallet call Pay with a new ID. With IsRepeated, a second new wallet does the same at once.
+	HasPaymentID, IsRepeated bool
 	// IsFirstTimeReceiver means that the receiver holds nothing but this transfer.
 	IsFirstTimeReceiver bool
 }

@@ -69,12 +69,12 @@ func NewPool(transfers *tracker.Tracker, abort func(error)) *Pool {
 	return &Pool{tracker: transfers, abort: abort, onlineTurns: make(map[int]int)}
 }
 
-// Start starts the first workers. A wallet may connect to each of endpointCount endpoints at once.
-func (p *Pool) Start(config Config, endpointCount int) {
+// Start starts the first workers. A job may have connectionCount connections at once.
+func (p *Pool) Start(config Config, connectionCount int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.config = config
-	p.workerCapacity = min(maxWalletsPerWorker, maxSockets*config.WalletsPerConnection/endpointCount)
+	p.workerCapacity = min(maxWalletsPerWorker, maxSockets*config.WalletsPerConnection/connectionCount)
 	p.startOnlineWorkers()
 	p.addWorkers()
 }

@@ -21,9 +21,13 @@ type wallet struct {
 	job            *Job
 	source         *client.Ledger
 	dropOnOverload bool
+	// identifier is the payment's ID, if the job has one.
+	identifier string
 	// storeSignature takes the place of the durable record that the manual asks for before a submission.
 	storeSignature func(*tracker.WalletSignature)
 	result         tracker.WalletResult
+	// executedID is the transaction of the wallet's verified outcome, or zero.
+	executedID protocol.Hash
 }
 
 // run fills w.result.
@@ -39,6 +43,7 @@ func (w *wallet) run(ctx context.Context) {
 		err = w.recordStatus(status)
 	}
 	if err == nil {
+		w.executedID = status.ID
 		err = w.checkReceiverBalance(ctx, status)
 	}
 	if err != nil {
@@ -65,6 +70,9 @@ func (w *wallet) sendTransfer(ctx context.Context) (status *client.Status, err e
 		return nil, err
 	}
 	key := accounts.DeriveKey(w.job.Sender)
+	if w.job.HasPaymentID {
+		return w.makePayment(ctx, reportingSigner{Signer: key.Signer(), report: w.reportTransaction}, request)
+	}
 	var signed protocol.SignedTransaction
 	err = w.retryWhileUnavailable(ctx, func() (err error) {
 		signed, err = w.source.SignTransfer(ctx, key, request)
@@ -77,16 +85,9 @@ func (w *wallet) sendTransfer(ctx context.Context) (status *client.Status, err e
 	if err != nil {
 		return nil, err
 	}
-	transaction, err := protocol.DecodeTransaction(signed)
-	if err != nil {
+	if err := w.reportTransaction(signed); err != nil {
 		return nil, err
 	}
-	w.storeSignature(&tracker.WalletSignature{
-		ID:               signed.ID(),
-		SignedAt:         time.Now(),
-		ValidUntilHeight: transaction.ValidUntilHeight,
-		TimeoutHeight:    transaction.Operation.(*protocol.Transfer).TimeoutHeight,
-	})
 	err = w.retryWhileUnavailable(ctx, func() (err error) {
 		status, err = w.source.SubmitAndWait(ctx, signed, client.WaitOptions{Until: client.StateCredited})
 		return err
@@ -94,12 +95,27 @@ func (w *wallet) sendTransfer(ctx context.Context) (status *client.Status, err e
 	return status, err
 }
 
+func (w *wallet) reportTransaction(signed protocol.SignedTransaction) error {
+	transaction, err := protocol.DecodeTransaction(signed)
+	if err != nil {
+		return err
+	}
+	w.storeSignature(&tracker.WalletSignature{
+		ID:               signed.ID(),
+		SignedAt:         time.Now(),
+		ValidUntilHeight: transaction.ValidUntilHeight,
+		TimeoutHeight:    transaction.Operation.(*protocol.Transfer).TimeoutHeight,
+		HasPaymentID:     w.job.HasPaymentID,
+	})
+	return nil
+}
+
 func (w *wallet) buildRequest() (client.TransferRequest, error) {
 	amount, amountErr := protocol.ParseAmount("amount", w.job.Amount)
 	fee, feeErr := protocol.ParseAmount("fee", w.job.Fee)
 	receiver := protocol.FormatAddress(w.source.Counterparty().ID(), w.job.Receiver)
 	return client.TransferRequest{
-		PaymentRequest: client.PaymentRequest{Receiver: receiver, Denom: w.job.Denom, Amount: amount, Fee: fee},
+		PaymentRequest: client.PaymentRequest{ID: w.identifier, Receiver: receiver, Denom: w.job.Denom, Amount: amount, Fee: fee},
 		ChannelID:      w.job.ChannelID,
 		Timeout:        w.job.Timeout,
 	}, errors.Join(amountErr, feeErr)
@@ -114,7 +130,7 @@ func (w *wallet) recordStatus(status *client.Status) error {
 	case client.StateNotIncluded:
 		w.result.Outcome = tracker.Outcome{Kind: tracker.OutcomeNotIncluded}
 	default:
-		return fmt.Errorf("SubmitAndWait of transaction %s returned the state %s and no error", status.ID, status.State)
+		return fmt.Errorf("the wait for transaction %s returned the state %s and no error", status.ID, status.State)
 	}
 	return nil
 }

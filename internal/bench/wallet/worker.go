@@ -2,6 +2,7 @@ package wallet
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -133,22 +134,36 @@ func (w *worker) acquireMultiplexer(dial client.DialFunc) (*multiplexer, error) 
 }
 
 func (w *worker) runJob(ctx context.Context, job *Job) tracker.WalletResult {
-	if job.OnlineCount > 0 {
-		return w.runWallet(ctx, job, w.onlineClients[job.OnlineIndex])
+	first := wallet{job: job, dropOnOverload: w.config.DropOnOverload, storeSignature: func(signature *tracker.WalletSignature) {
+		w.stream.Send(response{WalletID: job.WalletID, Signature: signature})
+	}}
+	if job.HasPaymentID {
+		first.identifier = rand.Text()
 	}
-	sdk, closeClient, err := w.openClient(job.WalletID)
-	if err != nil {
-		return tracker.WalletResult{Error: err.Error()}
+	if !job.IsRepeated {
+		w.runWallet(ctx, &first, job.OnlineCount > 0)
+		return first.result
 	}
-	defer closeClient()
-	return w.runWallet(ctx, job, sdk)
+	second := first
+	var repetition sync.WaitGroup
+	repetition.Go(func() { w.runWallet(ctx, &second, false) })
+	w.runWallet(ctx, &first, job.OnlineCount > 0)
+	repetition.Wait()
+	return mergeResults(&first, &second)
 }
 
-func (w *worker) runWallet(ctx context.Context, job *Job, sdk *client.Client) tracker.WalletResult {
-	user := &wallet{job: job, source: sdk.Ledgers()[job.SourceIndex], dropOnOverload: w.config.DropOnOverload}
-	user.storeSignature = func(signature *tracker.WalletSignature) {
-		w.stream.Send(response{WalletID: job.WalletID, Signature: signature})
+// runWallet fills user.result, with the online client of its job or else with a new one.
+func (w *worker) runWallet(ctx context.Context, user *wallet, isOnline bool) {
+	if isOnline {
+		user.source = w.onlineClients[user.job.OnlineIndex].Ledgers()[user.job.SourceIndex]
+	} else {
+		sdk, closeClient, err := w.openClient(user.job.WalletID)
+		if err != nil {
+			user.result.Error = err.Error()
+			return
+		}
+		defer closeClient()
+		user.source = sdk.Ledgers()[user.job.SourceIndex]
 	}
 	user.run(ctx)
-	return user.result
 }

@@ -126,6 +126,10 @@ func (s *phaseStream) drawTransfer() Transfer {
 		PrefersVoucher: true,
 		Amount:         protocol.NewAmount(uint64(minAmount * math.Pow(maxAmount/minAmount, s.random.Float64()))),
 		Timeout:        s.drawTimeout(),
+		HasPaymentID:   s.phase.HasPaymentIDs,
+		FeeMultiple:    s.phase.FeeMultiple,
+		// A phase without repeats draws nothing, so that a seed gives the load that earlier reports measured.
+		IsRepeated: s.phase.RepeatedFraction > 0 && s.random.Float64() < s.phase.RepeatedFraction,
 	}
 	if s.phase.OwnChannels > 0 {
 		transfer.Channel = ChannelOwn

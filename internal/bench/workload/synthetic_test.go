@@ -93,3 +93,11 @@ func TestOtherShardsSendWhatASmallLastShardLeaves(t *testing.T) {
 		require.InDelta(t, expected, Shard{Index: index, Count: 3, LastFraction: 0.02}.divideRate(1000), 1e-9)
 	}
 }
+
+func TestFeeIsAMultipleOfTheLeastThatTheTransferMustPay(t *testing.T) {
+	for expected, transfer := range map[string]Transfer{
+		"3": {}, "6": {HasPaymentID: true}, "30": {FeeMultiple: 10}, "60": {HasPaymentID: true, FeeMultiple: 10}, "4": {FeeMultiple: 1.1},
+	} {
+		require.Equal(t, expected, transfer.ComputeFee(protocol.NewAmount(3)).String())
+	}
+}

@@ -4,8 +4,10 @@
 package workload
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
+	"math"
 	"strconv"
 	"strings"
 	"time"
@@ -74,6 +76,23 @@ type Transfer struct {
 	Amount         protocol.Amount
 	// Timeout is 0 for the product's default.
 	Timeout time.Duration
+	// HasPaymentID asks for a new payment ID, and IsRepeated for a second transaction with that ID.
+	HasPaymentID, IsRepeated bool
+	// FeeMultiple, unless it is 0, is the fee as a multiple of the least that the transfer must pay.
+	FeeMultiple float64
+}
+
+// ComputeFee returns the transfer's fee where its denom has minimumFee. It rounds up to a base unit.
+func (t *Transfer) ComputeFee(minimumFee protocol.Amount) protocol.Amount {
+	const scale = 1000
+	factor := protocol.CountMinimumFees(1, t.HasPaymentID) * uint64(math.Round(cmp.Or(t.FeeMultiple, 1)*scale))
+	scaled, ok := minimumFee.Mul(factor)
+	if !ok {
+		return minimumFee // No account can pay even this.
+	}
+	fee, remainder := scaled.DivMod(scale)
+	fee, _ = fee.Add(protocol.NewAmount(min(remainder, 1))) // It is at most scaled.
+	return fee
 }
 
 // Shard is the part of a workload that one of Count load generators sends.
