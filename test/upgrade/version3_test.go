@@ -12,6 +12,7 @@ import (
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
 	"github.com/proofrelay/proofrelay/internal/devnet"
+	"github.com/proofrelay/proofrelay/internal/statusreport"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -49,6 +50,8 @@ func TestVersion3DataUpgradesWithTransfersInFlightAndHistoryGaps(t *testing.T) {
 	require.Regexp(t, `refund +\+10001 uusd`, n.runCommand("statement "+alice+" --from 22"))
 
 	n.requireGatewayServesOldRanges()
+	n.requireGatewayServesCopiedBatch("copied")
+	n.requireGatewayServesCopiedBatch("copied_expired")
 }
 
 // requireGatewayServesOldRanges requests every block that the gateway of the archive had indexed.
@@ -57,10 +60,9 @@ func (n *oldNetwork) requireGatewayServesOldRanges() {
 	var coverage proofrelayv1.GetCoverageResponse
 	require.NoError(t, protojson.Unmarshal([]byte(n.readFile("coverage.json")), &coverage))
 	require.Len(t, coverage.GetLedgers(), 2)
-	gatewayURL := "http://" + n.ListProcesses(devnet.RoleGateway)[0].APIAddress
 	for _, ledger := range coverage.GetLedgers() {
 		require.Len(t, ledger.GetRanges(), 2, "the archive has no gap")
-		service := proofrelayv1connect.NewLedgerServiceClient(http.DefaultClient, gatewayURL+"/"+ledger.GetLedgerId())
+		service := n.openGatewayService(ledger.GetLedgerId())
 		for _, heights := range ledger.GetRanges() {
 			for height := heights.GetFirstHeight(); height <= heights.GetLastHeight(); height++ {
 				query := &proofrelayv1.GetBlockEventsRequest{FirstHeight: height, MaxBlocks: 1}
@@ -71,4 +73,20 @@ func (n *oldNetwork) requireGatewayServesOldRanges() {
 			}
 		}
 	}
+}
+
+// requireGatewayServesCopiedBatch requests the batch of the settled transfer called name, which was saved in the gap.
+func (n *oldNetwork) requireGatewayServesCopiedBatch(name string) {
+	old := decodeJSON[statusreport.Transaction](n.t, n.readFile(name+".json"))
+	query := &proofrelayv1.GetSentBatchRequest{
+		SourceHeight: old.Included.Height, StreamId: old.Packet.StreamID, BatchIndex: old.Packet.BatchIndex,
+	}
+	response, err := n.openGatewayService("kestrel").GetSentBatch(n.t.Context(), connect.NewRequest(query))
+	require.NoError(n.t, err, name)
+	require.Contains(n.t, string(response.Msg.GetEventBody()), name, "the memo is missing")
+}
+
+func (n *oldNetwork) openGatewayService(ledgerID string) proofrelayv1connect.LedgerServiceClient {
+	address := n.ListProcesses(devnet.RoleGateway)[0].APIAddress
+	return proofrelayv1connect.NewLedgerServiceClient(http.DefaultClient, "http://"+address+"/"+ledgerID)
 }
