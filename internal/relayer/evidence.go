@@ -24,7 +24,7 @@ const (
 	// maxScannedBlocks is how many of the host's newest blocks one check reads at most.
 	maxScannedBlocks = 32
 	// maxWatchedHeaders equals the number of heights that a light client retains.
-	maxWatchedHeaders = 256
+	maxWatchedHeaders = protocol.MaxRetainedRoots
 
 	forkMessage = "fork detected; freeze the light client by governance unless evidence does"
 )
@@ -54,10 +54,10 @@ type forkDetector struct {
 	hostRotation         *upstream.Rotation
 	counterpartyRotation *upstream.Rotation
 	// rootComparisons counts the endpoints that have served each root of the light client.
-	rootComparisons map[upstream.VerifiedRoot]int
+	rootComparisons map[protocol.VerifiedRoot]int
 	nextSearchTime  time.Time
-	// needsAgreedRoots is set until the check that decides Options.Once has had a listing of more than a third of the endpoints.
-	needsAgreedRoots bool
+	// needsExhaustiveCheck is set until the check that decides Options.Once is complete.
+	needsExhaustiveCheck bool
 	// conflict is the result of the latest findStateConflict, and nil before the first has finished.
 	conflict atomic.Pointer[error]
 	// hasCheckedRoots means that conflict is from that check, or from a later one.
@@ -71,7 +71,7 @@ func newForkDetector(host *observer.Observer, sender *chunkSender) *forkDetector
 		historyConflicts:     make(chan *watchedHeader),
 		hostRotation:         host.Pool.NewRotation(),
 		counterpartyRotation: host.Counterparty().Pool.NewRotation(),
-		rootComparisons:      make(map[upstream.VerifiedRoot]int),
+		rootComparisons:      make(map[protocol.VerifiedRoot]int),
 	}
 }
 
@@ -105,7 +105,7 @@ func (f *forkDetector) run(ctx context.Context) {
 			}
 			f.compareHeaders(ctx, view)
 			f.checkState(ctx, view)
-			f.hasCheckedRoots.Store(!f.needsAgreedRoots)
+			f.hasCheckedRoots.Store(!f.needsExhaustiveCheck)
 		}
 	}
 }
@@ -194,7 +194,7 @@ func (f *forkDetector) compareHeaders(ctx context.Context, view observer.View) {
 		conflicting, err := f.findConflict(ctx, header.Header)
 		header.isCompared = err == nil && conflicting == nil
 		if header.isCompared {
-			f.rootComparisons[upstream.VerifiedRoot{Height: header.Height(), Root: header.Trailer.ProtocolRoot}] = rootComparisonCount
+			f.rootComparisons[protocol.VerifiedRoot{Height: header.Height(), ProtocolRoot: header.Trailer.ProtocolRoot}] = rootComparisonCount
 		}
 		if conflicting != nil {
 			header.isReported = true

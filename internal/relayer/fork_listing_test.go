@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/http"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -13,10 +14,18 @@ import (
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/internal/gateway/relayproxy"
+	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
 	"github.com/proofrelay/proofrelay/internal/relayer"
 	"github.com/proofrelay/proofrelay/internal/relayer/relayertest"
 	"github.com/proofrelay/proofrelay/protocol"
 )
+
+// simulateVersion3Network has light clients without a state proof.
+func simulateVersion3Network(t *testing.T, test func(t *testing.T, network *relayertest.Network)) {
+	synctest.Test(t, func(t *testing.T) {
+		test(t, relayertest.NewNetworkWith(t, ledgertest.Options{Version: protocol.Version3}))
+	})
+}
 
 func TestFaultyMinorityRaisesNoForkAlarmBehindAGateway(t *testing.T) {
 	alterRoots := func(_ context.Context, response proto.Message) {
@@ -27,7 +36,7 @@ func TestFaultyMinorityRaisesNoForkAlarmBehindAGateway(t *testing.T) {
 	}
 	for name, intercept := range map[string]relayertest.Interceptor{"altered roots": alterRoots, "invented receipts": inventReceipts} {
 		t.Run(name, func(t *testing.T) {
-			simulateNetwork(t, func(t *testing.T, network *relayertest.Network) {
+			simulateEachVersion(t, protocol.Version3, func(t *testing.T, network *relayertest.Network) {
 				network.Osprey.CommitEmptyBlocks(1)
 				network.Kestrel.CommitLatestHeader()
 				network.Kestrel.Validators[0].SetInterceptor(intercept)
@@ -44,7 +53,7 @@ func TestFaultyMinorityRaisesNoForkAlarmBehindAGateway(t *testing.T) {
 }
 
 func TestHiddenRecoveryRaisesNoAlarmForTheOldFork(t *testing.T) {
-	simulateNetwork(t, func(t *testing.T, network *relayertest.Network) {
+	simulateEachVersion(t, protocol.Version3, func(t *testing.T, network *relayertest.Network) {
 		kestrel := network.Kestrel
 		deliverForkedBatch(network)
 		kestrel.SubmitOperations(kestrel.Approve(&protocol.Governance{Action: protocol.ActionFreezeClient}))
@@ -63,7 +72,7 @@ func TestHiddenRecoveryRaisesNoAlarmForTheOldFork(t *testing.T) {
 }
 
 func TestOnceAwaitsAListingOfTheRoots(t *testing.T) {
-	simulateNetwork(t, func(t *testing.T, network *relayertest.Network) {
+	simulateVersion3Network(t, func(t *testing.T, network *relayertest.Network) {
 		network.SetInterceptor(func(_ context.Context, response proto.Message) {
 			if listing, isRootListing := response.(*proofrelayv1.ListVerifiedRootsResponse); isRootListing {
 				listing.Roots = []*proofrelayv1.VerifiedRoot{{Height: 1}} // The missing protocol_root is an error.
@@ -80,18 +89,31 @@ func TestOnceAwaitsAListingOfTheRoots(t *testing.T) {
 	})
 }
 
-func TestOnceFindsAForkWhoseRootOneValidatorHides(t *testing.T) {
-	hideRoots := func(_ context.Context, response proto.Message) {
-		if listing, isRootListing := response.(*proofrelayv1.ListVerifiedRootsResponse); isRootListing {
-			listing.Roots = nil
-		}
+func hideRoots(_ context.Context, response proto.Message) {
+	if listing, isRootListing := response.(*proofrelayv1.ListVerifiedRootsResponse); isRootListing {
+		listing.Roots = nil
 	}
+}
+
+func TestOnceFindsAProvenRootThatEveryListingHides(t *testing.T) {
+	simulateNetwork(t, func(t *testing.T, network *relayertest.Network) {
+		acceptForgedHeader(network)
+		network.SetInterceptor(hideRoots)
+		network.RunUntil(240 * time.Second)
+		result := startOnce(t, network)
+		network.RunUntil(248 * time.Second)
+		require.Error(t, <-result)
+		require.True(t, network.Kestrel.State().Client().IsFrozen())
+	})
+}
+
+func TestOnceFindsAForkWhoseRootOneValidatorHides(t *testing.T) {
 	for name, start := range map[string]func(*testing.T, *relayertest.Network) <-chan error{
 		"validators": startOnce, "gateway": startOnceThroughGateway,
 	} {
 		for index := range relayertest.ValidatorCount {
 			t.Run(fmt.Sprintf("validator %d through %s", index, name), func(t *testing.T) {
-				simulateNetwork(t, func(t *testing.T, network *relayertest.Network) {
+				simulateVersion3Network(t, func(t *testing.T, network *relayertest.Network) {
 					acceptForgedHeader(network)
 					network.Kestrel.Validators[index].SetInterceptor(hideRoots)
 					network.RunUntil(240 * time.Second)

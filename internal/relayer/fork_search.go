@@ -1,7 +1,6 @@
 package relayer
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -16,7 +15,6 @@ import (
 
 	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/internal/relayer/observer"
-	"github.com/proofrelay/proofrelay/internal/relayer/plan"
 	"github.com/proofrelay/proofrelay/internal/relayer/transport"
 	"github.com/proofrelay/proofrelay/internal/relayer/upstream"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -39,37 +37,64 @@ const (
 	searchInterval = 10 * time.Minute
 )
 
-// findStateConflict returns an ErrForked that names a proven conflict, or nil.
+// findStateConflict returns an ErrForked that names a conflict, or nil. An incomplete check repeats the previous result.
 func (f *forkDetector) findStateConflict(ctx context.Context, view observer.View) error {
-	if err := f.compareRoots(ctx, view); err != nil {
-		return err
+	var listedConflicts []protocol.BatchID
+	for _, receipt := range view.Inbound.ListConflictingReceipts() {
+		listedConflicts = append(listedConflicts, receipt.BatchID)
 	}
-	return f.compareReceipts(ctx, view)
-}
-
-// compareRoots compares every root that the light client retains with the counterparty's header. A conflict, and its
-// end, follow only from a listing that more than a third of the endpoints give.
-func (f *forkDetector) compareRoots(ctx context.Context, view observer.View) error {
-	if !f.needsAgreedRoots && f.getConflict() == nil {
-		request := upstream.Request[[]upstream.VerifiedRoot]{Preferred: f.hostRotation.SelectNext(), Send: upstream.ListClaimedRoots}
-		if roots, _, err := upstream.Call(ctx, f.host.Pool, request); err != nil || f.compareListedRoots(ctx, view, roots) == nil {
+	// A routine check costs one request, to an endpoint whose listing can only prompt the full check. Such a listing
+	// decides neither Options.Once nor the end of a conflict.
+	isExhaustive := f.needsExhaustiveCheck || f.getConflict() != nil
+	if !isExhaustive && len(listedConflicts) == 0 {
+		request := upstream.Request[[]protocol.VerifiedRoot]{Preferred: f.hostRotation.SelectNext(), Send: upstream.ListClaimedRoots}
+		if roots, _, err := upstream.Call(ctx, f.host.Pool, request); err != nil || f.compareListedRoots(ctx, view.Counterparty.Height, roots) == nil {
 			return nil // The next check asks another endpoint.
 		}
 	}
-	roots, err := f.host.Pool.ListVerifiedRoots(ctx, 0)
-	if err != nil && connect.CodeOf(err) != connect.CodeUnimplemented {
+	lightClient, _, err := getLightClient(ctx, f.host.Pool.Ledger)
+	if lightClient != nil {
+		err = f.findProvenConflict(ctx, lightClient, listedConflicts, isExhaustive)
+	} else if err == nil {
+		err = f.findListedConflict(ctx, view, listedConflicts, isExhaustive)
+	}
+	if err != nil && !errors.Is(err, ErrForked) {
+		if f.needsExhaustiveCheck && ctx.Err() == nil {
+			f.sender.logger.Warn("the fork check is incomplete, and will be repeated", "error", err)
+		}
 		return f.getConflict()
 	}
-	f.needsAgreedRoots = false
-	return f.compareListedRoots(ctx, view, roots)
+	f.needsExhaustiveCheck = false
+	return err
 }
 
-func (f *forkDetector) compareListedRoots(ctx context.Context, view observer.View, roots []upstream.VerifiedRoot) error {
-	maps.DeleteFunc(f.rootComparisons, func(root upstream.VerifiedRoot, _ int) bool {
+// findListedConflict is findProvenConflict before version 4, when the light client has no proof. Its roots and its
+// height then count only if more than a third of the endpoints list the same.
+func (f *forkDetector) findListedConflict(ctx context.Context, view observer.View, listedConflicts []protocol.BatchID, isExhaustive bool) error {
+	roots, err := f.host.Pool.ListVerifiedRoots(ctx, 0)
+	if err != nil && connect.CodeOf(err) != connect.CodeUnimplemented {
+		return err
+	}
+	if conflict := f.compareListedRoots(ctx, view.Counterparty.Height, roots); conflict != nil {
+		return conflict
+	}
+	getProofHeight := func(receiptHeight uint64) (uint64, error) {
+		roots, err := f.host.Pool.ListVerifiedRoots(ctx, receiptHeight)
+		return getHighestRootHeight(&protocol.LightClientState{Roots: roots}), err
+	}
+	if isExhaustive {
+		return f.compareAllReceipts(ctx, getProofHeight)
+	}
+	return f.compareListedReceipts(ctx, listedConflicts, getProofHeight)
+}
+
+// compareListedRoots compares those of roots that the counterparty has reached with its headers.
+func (f *forkDetector) compareListedRoots(ctx context.Context, counterpartyHeight uint64, roots []protocol.VerifiedRoot) error {
+	maps.DeleteFunc(f.rootComparisons, func(root protocol.VerifiedRoot, _ int) bool {
 		return len(f.rootComparisons) > 2*maxWatchedHeaders && !slices.Contains(roots, root)
 	})
-	pending := slices.DeleteFunc(roots, func(root upstream.VerifiedRoot) bool {
-		return f.rootComparisons[root] >= rootComparisonCount || root.Height == 0 || root.Height > view.Counterparty.Height
+	pending := slices.DeleteFunc(slices.Clone(roots), func(root protocol.VerifiedRoot) bool {
+		return f.rootComparisons[root] >= rootComparisonCount || root.Height == 0 || root.Height > counterpartyHeight
 	})
 	preferred := f.counterpartyRotation.SelectNext()
 	results := make([]error, len(pending))
@@ -97,7 +122,7 @@ func (f *forkDetector) compareListedRoots(ctx context.Context, view observer.Vie
 
 // compareRoot calls releaseSlot if an endpoint has pruned the header. It still awaits a silent endpoint, which may
 // have the header, but the timeouts of all roots then overlap.
-func (f *forkDetector) compareRoot(ctx context.Context, preferred *upstream.Endpoint, accepted upstream.VerifiedRoot, releaseSlot func()) error {
+func (f *forkDetector) compareRoot(ctx context.Context, preferred *upstream.Endpoint, accepted protocol.VerifiedRoot, releaseSlot func()) error {
 	counterparty := f.host.Counterparty().Pool
 	root, _, err := upstream.Call(ctx, counterparty, upstream.Request[protocol.Hash]{
 		Timing:    endpoints.Timing{Latency: &f.latency},
@@ -110,78 +135,51 @@ func (f *forkDetector) compareRoot(ctx context.Context, preferred *upstream.Endp
 			if err != nil {
 				return protocol.Hash{}, err
 			}
-			if served.Trailer.ProtocolRoot != accepted.Root {
+			if served.Trailer.ProtocolRoot != accepted.ProtocolRoot {
 				_, err = counterparty.Ledger.VerifyHeaderForRelay(ctx, endpoint.Endpoint, served.Encode())
 			}
 			return served.Trailer.ProtocolRoot, err
 		},
 	})
-	if err != nil || root == accepted.Root {
+	if err != nil || root == accepted.ProtocolRoot {
 		return err
 	}
 	return fmt.Errorf("%w: the light client has protocol_root %s at height %d, but its header has %s",
-		ErrForked, accepted.Root, accepted.Height, root)
+		ErrForked, accepted.ProtocolRoot, accepted.Height, root)
 }
 
-// compareReceipts finds the receipt of a batch that the counterparty never sent. It outlives the forged root.
-func (f *forkDetector) compareReceipts(ctx context.Context, view observer.View) error {
-	conflicts := view.Inbound.ListConflictingReceipts()
+// compareListedReceipts checks the first receipt that one endpoint's listing shows to conflict. A receipt outlives the
+// forged root.
+func (f *forkDetector) compareListedReceipts(ctx context.Context, conflicts []protocol.BatchID, getProofHeight proofHeightFunc) error {
 	if len(conflicts) == 0 {
 		return nil
 	}
-	if view.Counterparty.Height < view.Host.LightClient.GetLatestHeight() {
-		return f.getConflict() // The listing of batches is older than a receipt's proof.
-	}
-	epoch, isRecovered, err := f.getInboundEpoch(ctx)
+	isSelected, err := f.selectStreams(ctx)
 	if err != nil {
-		return f.getConflict()
+		return err
 	}
-	if isRecovered {
-		// The receipts of the fork that led to the recovery stay forever, in earlier epochs.
-		conflicts = slices.DeleteFunc(conflicts, func(receipt plan.Receipt) bool {
-			return receipt.StreamID != protocol.BuildStreamID(epoch, protocol.IsOrderedSharedStream(receipt.StreamID))
-		})
+	if index := slices.IndexFunc(conflicts, func(id protocol.BatchID) bool { return isSelected(id.StreamID) }); index >= 0 {
+		return f.compareReceipt(ctx, conflicts[index], getProofHeight)
 	}
-	if len(conflicts) == 0 || !f.isReceiptContradicted(ctx, &conflicts[0], view.Host.LightClient.GetLatestHeight()) {
-		return nil
-	}
-	return fmt.Errorf("%w: batch %d of stream %d was received with commitment %s, which it never sent",
-		ErrForked, conflicts[0].BatchIndex, conflicts[0].StreamID, conflicts[0].Commitment)
+	return nil
 }
 
-// getInboundEpoch also reports whether the host has recovered its light client.
-func (f *forkDetector) getInboundEpoch(ctx context.Context) (epoch uint64, isRecovered bool, err error) {
+// selectStreams returns a filter of the streams in which a conflicting receipt shows a new fork. A version 1 receipt has
+// no commitment, and the receipts of a fork that led to a recovery stay forever, in earlier epochs.
+func (f *forkDetector) selectStreams(ctx context.Context) (func(streamID uint64) bool, error) {
 	destination, err := f.host.Pool.Ledger.GetTip(ctx)
 	if err != nil {
-		return 0, false, err
+		return nil, err
 	}
 	source, err := f.host.Pool.Ledger.Counterparty().GetTip(ctx)
 	if err != nil {
-		return 0, false, err
+		return nil, err
 	}
-	return protocol.ComputeEpoch(source.Trailer.RecoveryID, destination.Trailer.RecoveryID), !destination.Trailer.RecoveryID.IsZero(), nil
-}
-
-// isReceiptContradicted reports whether the proven states of both ledgers confirm the conflict of a listed receipt. The
-// receipt's batch was proven at or below proofHeight.
-func (f *forkDetector) isReceiptContradicted(ctx context.Context, receipt *plan.Receipt, proofHeight uint64) bool {
-	entry, err := f.host.Pool.Ledger.GetStateEntry(ctx, protocol.BuildReceiptKey(receipt.BatchID))
-	if err != nil || entry.Value == nil {
-		return false
-	}
-	if proven, err := protocol.DecodeReceipt(receipt.StreamID, entry.Value); err != nil || proven.Commitment != receipt.Commitment {
-		return false
-	}
-	source := f.host.Pool.Ledger.Counterparty()
-	if entry, err = source.GetStateEntry(ctx, protocol.BuildSendStateKey(receipt.StreamID)); err != nil || entry.Height < proofHeight {
-		return false
-	}
-	state, _ := protocol.DecodeSendState(entry.Value) // An absent stream has sent no batch.
-	if receipt.BatchIndex >= state.NextBatchIndex {
-		return true
-	}
-	entry, err = source.GetStateEntry(ctx, protocol.BuildCommitmentKey(receipt.BatchID))
-	return err == nil && entry.Value != nil && !bytes.Equal(entry.Value, receipt.Commitment[:])
+	epoch := protocol.ComputeEpoch(source.Trailer.RecoveryID, destination.Trailer.RecoveryID)
+	return func(streamID uint64) bool {
+		isCurrent := streamID == protocol.BuildStreamID(epoch, protocol.IsOrderedSharedStream(streamID))
+		return protocol.IsSharedStream(streamID) && (isCurrent || destination.Trailer.RecoveryID.IsZero())
+	}, nil
 }
 
 // confirmCondition reports whether holds is true for more than a third of the endpoints, so that a faulty

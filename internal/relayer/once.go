@@ -25,10 +25,6 @@ var ErrUnsettled = errors.New("a transfer is unsettled: it is declined and not y
 
 const completionPollInterval = 250 * time.Millisecond
 
-// settlementDelayBlockCount is the number of source blocks between the two confirmations of ErrUnsettled. No proof shows
-// that a delivered batch cannot advance, so the pipeline gets this time to settle one that a listing misdescribes.
-const settlementDelayBlockCount = 3
-
 // condition asks one validator whether something holds. It may keep state between calls.
 type condition func(ctx context.Context, endpoint *upstream.Endpoint) bool
 
@@ -48,7 +44,7 @@ func waitForCompletion(ctx context.Context, pools [2]*upstream.Pool, detectors [
 	}
 	for _, pool := range pools {
 		go func() {
-			waitForOneThird(ctx, pool, func() condition { return isFrozen })
+			_ = poll.WaitUntil(ctx, pool.Ledger.Schedule().BlockInterval/2, func() bool { return isFrozen(ctx, pool) })
 			cancel(fmt.Errorf("ledger %s: %w", pool.Ledger.ID(), ErrFrozen))
 		}()
 	}
@@ -82,7 +78,8 @@ func waitForCompletion(ctx context.Context, pools [2]*upstream.Pool, detectors [
 }
 
 // waitForSettlement returns false once source proves that no batch below endIndexes is left, and true once some are
-// left that cannot advance. A listing never suffices, because any number of gateways can forward one validator's.
+// left that are proven to be held. A listing never suffices, because any number of gateways can forward one validator's.
+// The listings only postpone the result while part of a held batch can be settled, which no state proof shows.
 func waitForSettlement(
 	ctx context.Context, source *upstream.Pool, destination *chunkSender, endIndexes map[uint64]uint64, destinationHeight uint64,
 ) (hasUnsettled bool) {
@@ -93,14 +90,11 @@ func waitForSettlement(
 		_ = waitForDeletion(ctx, source.Ledger, protocol.KeyPrefixCommitment, endIndexes) // The caller checks ctx.
 		results <- false
 	}()
-	confirmUnsettled := func() bool {
-		waitForOneThird(ctx, source, func() condition { return newUnsettledCondition(endIndexes, destinationHeight, destination) })
-		return verifyUnsettled(ctx, source.Ledger, destination, endIndexes)
-	}
+	verifier := &holdVerifier{source: source, destination: destination, endIndexes: endIndexes, destinationHeight: destinationHeight}
 	go func() {
-		delay := settlementDelayBlockCount * source.Ledger.Schedule().BlockInterval
 		_ = poll.WaitUntil(ctx, completionPollInterval, func() bool {
-			return confirmUnsettled() && poll.Sleep(ctx, delay) == nil && confirmUnsettled()
+			waitForOneThird(ctx, source, func() condition { return newUnsettledCondition(endIndexes, destinationHeight, destination) })
+			return verifier.verifyUnsettled(ctx)
 		})
 		results <- true
 	}()
@@ -116,9 +110,16 @@ func waitForOneThird(ctx context.Context, pool *upstream.Pool, newCondition func
 	})
 }
 
-func isFrozen(ctx context.Context, endpoint *upstream.Endpoint) bool {
-	response, err := endpoint.Service.WaitForBlock(ctx, connect.NewRequest(new(proofrelayv1.WaitForBlockRequest)))
-	return err == nil && response.Msg.GetLightClient().GetFrozen()
+// isFrozen needs a state proof or, before version 4, the claim of more than a third of the endpoints.
+func isFrozen(ctx context.Context, pool *upstream.Pool) bool {
+	lightClient, _, err := getLightClient(ctx, pool.Ledger)
+	if err != nil || lightClient != nil {
+		return err == nil && lightClient.Frozen
+	}
+	return confirmCondition(ctx, pool, func(ctx context.Context, endpoint *upstream.Endpoint) bool {
+		response, err := endpoint.Service.WaitForBlock(ctx, connect.NewRequest(new(proofrelayv1.WaitForBlockRequest)))
+		return err == nil && response.Msg.GetLightClient().GetFrozen()
+	})
 }
 
 // newUnsettledCondition holds once some batches below endIndexes are listed, and no relay message can advance any of

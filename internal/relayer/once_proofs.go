@@ -3,9 +3,6 @@ package relayer
 import (
 	"context"
 	"encoding/binary"
-	"maps"
-	"slices"
-	"sync/atomic"
 
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/poll"
@@ -37,19 +34,23 @@ func getSendState(ctx context.Context, source *client.Ledger, streamID uint64) (
 	return state, err
 }
 
-// listSendStates returns, by stream ID, the source's state of each stream that has a batch key with prefix on ledger.
-func listSendStates(ctx context.Context, ledger *client.Ledger, prefix byte, source *client.Ledger) (map[uint64]protocol.SendState, error) {
-	var streamIDs []uint64
+// listStreamIDs returns the streams that have a batch key with prefix on ledger.
+func listStreamIDs(ctx context.Context, ledger *client.Ledger, prefix byte) (streamIDs []uint64, err error) {
 	for streamID := uint64(0); ; {
 		id, err := findBatchKey(ctx, ledger, prefix, protocol.BatchID{StreamID: streamID})
-		if err != nil {
-			return nil, err
-		}
 		if id == nil {
-			break
+			return streamIDs, err
 		}
 		streamIDs = append(streamIDs, id.StreamID)
 		streamID = id.StreamID + 1
+	}
+}
+
+// listSendStates returns, by stream ID, the source's state of each stream that has a batch key with prefix on ledger.
+func listSendStates(ctx context.Context, ledger *client.Ledger, prefix byte, source *client.Ledger) (map[uint64]protocol.SendState, error) {
+	streamIDs, err := listStreamIDs(ctx, ledger, prefix)
+	if err != nil {
+		return nil, err
 	}
 	results := make([]protocol.SendState, len(streamIDs))
 	runConcurrently(len(streamIDs), func(index int) {
@@ -101,59 +102,4 @@ func waitForPruning(ctx context.Context, destination *client.Ledger) error {
 		endIndexes[streamID] = state.SettledBelow
 	}
 	return waitForDeletion(ctx, destination, protocol.KeyPrefixReceipt, endIndexes)
-}
-
-// verifyUnsettled reports whether source has a batch below endIndexes, and none of them waits for its delivery or, from
-// version 3, for the acknowledgement of a shared stream. The state proves neither timeouts nor settled packets.
-func verifyUnsettled(ctx context.Context, source *client.Ledger, destination *chunkSender, endIndexes map[uint64]uint64) bool {
-	tip, err := source.GetTip(ctx)
-	if err != nil {
-		return false
-	}
-	streamIDs := slices.Sorted(maps.Keys(endIndexes))
-	var hasUnsettled, isRefuted atomic.Bool
-	runConcurrently(len(streamIDs), func(index int) {
-		if isRefuted.Load() {
-			return
-		}
-		streamID := streamIDs[index]
-		state, err := getSendState(ctx, source, streamID)
-		isConfirmed := false
-		switch endIndex := endIndexes[streamID]; {
-		case err != nil:
-		case state.SettledBelow >= endIndex:
-			return
-		case protocol.IsSharedStream(streamID) && tip.Trailer.Version() >= protocol.Version3:
-			isConfirmed = state.GetReceivedBelow(streamID) >= endIndex
-		default:
-			isConfirmed = verifyDelivered(ctx, source, destination, streamID, endIndex)
-		}
-		if isConfirmed {
-			hasUnsettled.Store(true)
-		} else {
-			isRefuted.Store(true)
-		}
-	})
-	return hasUnsettled.Load() && !isRefuted.Load()
-}
-
-// verifyDelivered reports whether each batch of a shared stream below endIndex has a receipt. In a version 1 stream, the
-// first batch must have one or be blocked: on an ordered channel, the others wait for it.
-func verifyDelivered(ctx context.Context, source *client.Ledger, destination *chunkSender, streamID, endIndex uint64) bool {
-	for start := (protocol.BatchID{StreamID: streamID}); ; {
-		id, err := findBatchKey(ctx, source, protocol.KeyPrefixCommitment, start)
-		if id == nil || id.StreamID != streamID || id.BatchIndex >= endIndex {
-			return err == nil && start.BatchIndex > 0
-		}
-		receipt, err := destination.host.Ledger.GetStateEntry(ctx, protocol.BuildReceiptKey(*id))
-		switch {
-		case err != nil:
-			return false
-		case !protocol.IsSharedStream(streamID):
-			return receipt.Value != nil || destination.blocked.isConfirmed(ctx, destination.host, *id)
-		case receipt.Value == nil:
-			return false
-		}
-		start.BatchIndex = id.BatchIndex + 1
-	}
 }

@@ -98,7 +98,7 @@ func startPipeline(
 	}
 	dispatcher := &dispatcher{host: host, sender: sender, queue: newTaskQueue(), targets: host.Pool.NewRotation()}
 	detector := newForkDetector(host, sender)
-	detector.needsAgreedRoots = options.Once
+	detector.needsExhaustiveCheck = options.Once
 	metrics.registerGauges(host, detector)
 	for _, run := range []func(context.Context){host.Run, dispatcher.run, detector.run, detector.runHistoryScans} {
 		group.Go(func() error {

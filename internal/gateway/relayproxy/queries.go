@@ -128,8 +128,8 @@ func (p *Proxy) ListReceipts(ctx context.Context, request *connect.Request[proof
 	return shareQuery(ctx, p, request.Msg, &request.Msg.Height, p.refreshInterval, relayClient.ListReceipts)
 }
 
-// ListVerifiedRoots implements RelayService. A relayer cannot verify the roots, and counts each gateway as an independent
-// endpoint, so the answer is that of more than a third of the validators.
+// ListVerifiedRoots implements RelayService. Before version 4 a relayer cannot verify the roots. It counts each gateway as an
+// independent endpoint, so the answer is that of more than a third of the validators.
 func (p *Proxy) ListVerifiedRoots(ctx context.Context, request *connect.Request[proofrelayv1.ListVerifiedRootsRequest]) (*connect.Response[proofrelayv1.ListVerifiedRootsResponse], error) {
 	// A false list of roots cannot cost a slot, so it is refreshed less often.
 	const lifetimeFactor = 8
@@ -138,7 +138,7 @@ func (p *Proxy) ListVerifiedRoots(ctx context.Context, request *connect.Request[
 		roots, err := p.pool.ListVerifiedRoots(p.lifetime, request.Msg.Height)
 		response := &proofrelayv1.ListVerifiedRootsResponse{Height: request.Msg.Height}
 		for _, root := range roots {
-			response.Roots = append(response.Roots, &proofrelayv1.VerifiedRoot{Height: root.Height, ProtocolRoot: root.Root[:]})
+			response.Roots = append(response.Roots, &proofrelayv1.VerifiedRoot{Height: root.Height, ProtocolRoot: root.ProtocolRoot[:]})
 		}
 		return connect.NewResponse(response), err
 	}

@@ -2,6 +2,7 @@ package channel
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -39,6 +40,19 @@ func (b *Batch) ScanUnsettledPackets(visit func(index int, packet protocol.Packe
 			visit(index, packet, b.Body[start:len(b.Body)-reader.Len()])
 		}
 	}
+}
+
+// BuildSentEvent returns the batch as its BatchSent event has it, except that a close marker stands for each packet
+// that compaction has removed.
+func (b *Batch) BuildSentEvent() *protocol.BatchSent {
+	sent := &protocol.BatchSent{Batch: b.BatchHeader, Packets: b.Body}
+	if b.IsCompacted() {
+		placeholder := protocol.AppendPacket(nil, new(protocol.NewCloseMarker(0, 0)))
+		packets := slices.Repeat([][]byte{placeholder}, b.PacketCount)
+		b.ScanUnsettledPackets(func(index int, _ protocol.Packet, encoded []byte) { packets[index] = encoded })
+		sent.Packets = slices.Concat(packets...)
+	}
+	return sent
 }
 
 // compactBatch returns the stored form of batch with only the packets that are clear in settled.

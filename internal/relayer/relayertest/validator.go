@@ -175,3 +175,12 @@ func (s *ledgerService) GetStateProof(_ context.Context, request *connect.Reques
 	value, proof, err := latest.State.Channels().ProveKey(request.Msg.GetKey())
 	return connect.NewResponse(&proofrelayv1.GetStateProofResponse{Header: latest.SignedHeader, Value: value, Proof: proof}), err
 }
+
+func (s *ledgerService) GetSentBatch(_ context.Context, request *connect.Request[proofrelayv1.GetSentBatchRequest]) (*connect.Response[proofrelayv1.GetSentBatchResponse], error) {
+	id := protocol.BatchID{StreamID: request.Msg.GetStreamId(), BatchIndex: request.Msg.GetBatchIndex()}
+	batch, isFound := s.tip.Latest().State.Channels().GetStoredBatch(id)
+	if !isFound || batch.SourceHeight != request.Msg.GetSourceHeight() {
+		return nil, connect.NewError(connect.CodeOutOfRange, fmt.Errorf("batch %v is not in flight", id))
+	}
+	return connect.NewResponse(&proofrelayv1.GetSentBatchResponse{EventBody: protocol.EncodeEvent(batch.BuildSentEvent()).Body}), nil
+}

@@ -15,31 +15,23 @@ import (
 )
 
 const (
-	// maxRootCount equals the number of heights that a light client retains.
-	maxRootCount = 256
 	rootsTimeout = 30 * time.Second
 	// An endpoint gets several attempts, because it may finalize the requested height after the others.
 	maxRootsAttemptCount = 4
 	rootsRetryDelay      = 250 * time.Millisecond
 )
 
-// VerifiedRoot is a protocol root of the counterparty in a ledger's light client.
-type VerifiedRoot struct {
-	Height uint64
-	Root   protocol.Hash
-}
-
 // rootListing is a comparable answer to ListVerifiedRoots.
 type rootListing struct {
-	roots [maxRootCount]VerifiedRoot
+	roots [protocol.MaxRetainedRoots]protocol.VerifiedRoot
 	count int
 	// isUnimplemented is the answer of release 0.1.0.
 	isUnimplemented bool
 }
 
 // ListVerifiedRoots returns the roots that the ledger's light client retains at height, or at the latest one if height
-// is 0. No state proof covers them, so more than a third of the endpoints must give the same answer.
-func (p *Pool) ListVerifiedRoots(ctx context.Context, height uint64) ([]VerifiedRoot, error) {
+// is 0. Before version 4 no state proof covers them, so more than a third of the endpoints must give the same answer.
+func (p *Pool) ListVerifiedRoots(ctx context.Context, height uint64) ([]protocol.VerifiedRoot, error) {
 	ctx, cancel := context.WithTimeout(ctx, rootsTimeout)
 	defer cancel()
 	send := func(ctx context.Context, endpoint *Endpoint) (rootListing, error) {
@@ -65,7 +57,7 @@ func (p *Pool) ListVerifiedRoots(ctx context.Context, height uint64) ([]Verified
 }
 
 // ListClaimedRoots returns the unconfirmed roots of one endpoint, at its latest height.
-func ListClaimedRoots(ctx context.Context, endpoint *Endpoint) ([]VerifiedRoot, error) {
+func ListClaimedRoots(ctx context.Context, endpoint *Endpoint) ([]protocol.VerifiedRoot, error) {
 	listing, err := listRoots(ctx, endpoint, 0)
 	return listing.roots[:listing.count], err
 }
@@ -76,10 +68,10 @@ func listRoots(ctx context.Context, endpoint *Endpoint, height uint64) (listing 
 		return listing, err
 	}
 	for _, listed := range response.Msg.GetRoots() {
-		if listing.count == maxRootCount || len(listed.GetProtocolRoot()) != protocol.HashSize {
-			return listing, fmt.Errorf("expected at most %d roots of %d bytes", maxRootCount, protocol.HashSize)
+		if listing.count == protocol.MaxRetainedRoots || len(listed.GetProtocolRoot()) != protocol.HashSize {
+			return listing, fmt.Errorf("expected at most %d roots of %d bytes", protocol.MaxRetainedRoots, protocol.HashSize)
 		}
-		listing.roots[listing.count] = VerifiedRoot{Height: listed.GetHeight(), Root: protocol.Hash(listed.GetProtocolRoot())}
+		listing.roots[listing.count] = protocol.VerifiedRoot{Height: listed.GetHeight(), ProtocolRoot: protocol.Hash(listed.GetProtocolRoot())}
 		listing.count++
 	}
 	return listing, nil

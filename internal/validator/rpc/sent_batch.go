@@ -3,7 +3,6 @@ package rpc
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"connectrpc.com/connect"
 
@@ -25,14 +24,7 @@ func (s *ledgerService) GetSentBatch(ctx context.Context, request *connect.Reque
 	if err := admission.ReserveResponseBytes(ctx, int64(batch.PacketCount*protocol.MaxPacketSize)); err != nil {
 		return nil, err
 	}
-	sent := &protocol.BatchSent{Batch: batch.BatchHeader, Packets: batch.Body}
-	if batch.IsCompacted() {
-		placeholder := protocol.AppendPacket(nil, new(protocol.NewCloseMarker(0, 0)))
-		packets := slices.Repeat([][]byte{placeholder}, batch.PacketCount)
-		batch.ScanUnsettledPackets(func(index int, _ protocol.Packet, encoded []byte) { packets[index] = encoded })
-		sent.Packets = slices.Concat(packets...)
-	}
-	body := protocol.EncodeEvent(sent).Body
+	body := protocol.EncodeEvent(batch.BuildSentEvent()).Body
 	admission.ChargeReadBytes(ctx, int64(len(body)))
 	return connect.NewResponse(&proofrelayv1.GetSentBatchResponse{EventBody: body}), nil
 }
