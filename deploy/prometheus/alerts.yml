@@ -23,6 +23,15 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The supply of {{ $labels.denom }} exceeds its escrow by at least {{ $value }} base units"
+      # An inflow limit of the native denom is the only bound on what a hostile quorum of the other ledger can take.
+      - alert: ProofrelayEscrowWithoutFlowLimit
+        expr: |
+          max by (ledger, denom) (proofrelay_escrowed_units > 0)
+            unless on (ledger, denom) proofrelay_flow_limit_units{direction="in"}
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "No inflow limit protects the escrow of {{ $labels.denom }} on {{ $labels.ledger }}"
       # While both ledgers report, an escrow without a supply only means that the denom's voucher is not listed.
       - alert: ProofrelaySupplyNotMonitored
         expr: |

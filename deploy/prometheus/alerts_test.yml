@@ -23,6 +23,24 @@ tests:
             exp_annotations: {summary: "The supply of kestrel/uusd exceeds its escrow by at least 1 base units"}
       - {alertname: ProofrelaySupplyNotMonitored, eval_time: 20m, exp_alerts: []}
 
+  - name: only an inflow limit on the escrowing ledger protects an escrow
+    interval: 1m
+    input_series:
+      - {series: 'proofrelay_escrowed_units{ledger="kestrel", instance="k0", denom="uusd"}', values: 1000x20}
+      - {series: 'proofrelay_escrowed_units{ledger="kestrel", instance="k1", denom="uusd"}', values: 1000x20}
+      - {series: 'proofrelay_flow_limit_units{ledger="kestrel", instance="k0", denom="uusd", direction="out"}', values: 50x20}
+      - {series: 'proofrelay_flow_limit_units{ledger="osprey", instance="o0", denom="uusd", direction="in"}', values: 50x20}
+      - {series: 'proofrelay_escrowed_units{ledger="kestrel", instance="k0", denom="ukes"}', values: 1000x20}
+      - {series: 'proofrelay_flow_limit_units{ledger="kestrel", instance="k0", denom="ukes", direction="in"}', values: 50x20}
+      - {series: 'proofrelay_escrowed_units{ledger="kestrel", instance="k0", denom="ueur"}', values: 0x20}
+    alert_rule_test:
+      - {alertname: ProofrelayEscrowWithoutFlowLimit, eval_time: 14m, exp_alerts: []}
+      - alertname: ProofrelayEscrowWithoutFlowLimit
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {severity: warning, ledger: kestrel, denom: uusd}
+            exp_annotations: {summary: "No inflow limit protects the escrow of uusd on kestrel"}
+
   - name: scrape skew does not fire while the totals rise or fall
     interval: 1m
     input_series:

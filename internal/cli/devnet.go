@@ -7,11 +7,13 @@ import (
 	"io"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/proofrelay/proofrelay/internal/devnet"
+	"github.com/proofrelay/proofrelay/internal/genesis"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -22,10 +24,11 @@ type devnetFlags struct {
 	gatewayCount   int
 	basePort       int
 	blockIntervals []time.Duration
+	flowLimits     []string
 	hasExplorer    bool
 }
 
-var devnetFlagNames = []string{"validators", "relayers", "gateways", "base-port", "block-intervals", "explorer"}
+var devnetFlagNames = []string{"validators", "relayers", "gateways", "base-port", "block-intervals", "flow-limit", "explorer"}
 
 func (f *devnetFlags) addFlags(command *cobra.Command, defaultBasePort int) {
 	ledgers := devnet.NewOptions("").Ledgers
@@ -35,6 +38,30 @@ func (f *devnetFlags) addFlags(command *cobra.Command, defaultBasePort int) {
 	flags.IntVar(&f.gatewayCount, "gateways", 1, "`COUNT` of gateways")
 	flags.IntVar(&f.basePort, "base-port", defaultBasePort, "first `PORT` of a consecutive loopback range; 0 finds a free range")
 	flags.DurationSliceVar(&f.blockIntervals, "block-intervals", []time.Duration{ledgers[0].BlockInterval, ledgers[1].BlockInterval}, "block intervals as `KESTREL,OSPREY`")
+	flags.StringArrayVar(&f.flowLimits, "flow-limit", nil, "a flow limit of the genesis as `"+flowLimitSyntax+"`, such as kestrel,uusd,24h,0,1000000; repeatable")
+}
+
+const flowLimitSyntax = "LEDGER,DENOM,WINDOW,MAX_OUTFLOW,MAX_INFLOW"
+
+// addFlowLimit parses one value of --flow-limit. The genesis validates its denom and its ranges.
+func addFlowLimit(ledgers []devnet.LedgerOptions, text string) error {
+	fields := strings.Split(strings.ToLower(text), ",")
+	index := slices.IndexFunc(ledgers, func(ledger devnet.LedgerOptions) bool { return ledger.ID == fields[0] })
+	if len(fields) != strings.Count(flowLimitSyntax, ",")+1 || index < 0 {
+		return newUsageError("--flow-limit is %q, expected %s with the ledger %s or %s", text, flowLimitSyntax, ledgers[0].ID, ledgers[1].ID)
+	}
+	window, err := time.ParseDuration(fields[2])
+	if err != nil || window <= 0 || window%time.Second != 0 {
+		return newUsageError("--flow-limit has the window %q, expected whole seconds, such as 90s or 24h", fields[2])
+	}
+	maxOutflow, outflowErr := parseAmount("max_outflow", fields[3])
+	maxInflow, inflowErr := parseAmount("max_inflow", fields[4])
+	if err := errors.Join(outflowErr, inflowErr); err != nil {
+		return newUsageError("--flow-limit: %v", err)
+	}
+	limit := genesis.FlowLimit{Denom: fields[1], WindowSeconds: uint64(window / time.Second), MaxOutflow: maxOutflow, MaxInflow: maxInflow}
+	ledgers[index].FlowLimits = append(ledgers[index].FlowLimits, limit)
+	return nil
 }
 
 // createDevnet writes a new devnet. A free port range stays reserved until ctx ends.
@@ -49,6 +76,11 @@ func (f *devnetFlags) createDevnet(ctx context.Context, directory string) (*devn
 	}
 	for index, interval := range f.blockIntervals {
 		options.Ledgers[index].BlockInterval = interval
+	}
+	for _, text := range f.flowLimits {
+		if err := addFlowLimit(options.Ledgers[:], text); err != nil {
+			return nil, err
+		}
 	}
 	options.SetValidatorCount(f.validatorCount)
 	options.Relayers[devnet.HonestGroup] = f.relayerCount

@@ -23,6 +23,7 @@ SPEC is a TOML file with two [[ledgers]] tables like this one:
   accounts_csv = "kestrel.csv"          # columns: address, denom, amount
   denoms = [{ name = "uusd", minimum_fee = 3, symbol = "USD", decimals = 6 }]
   parameters = { max_transactions_per_second = 40_000, channel_deposit_multiplier = 1_000 }   # optional
+  flow_limits = [{ denom = "uusd", window_seconds = 86_400, max_inflow = 1_000_000_000_000 }]  # optional
 
   [[ledgers.validators]]
   public_key = "<from proofrelay keys show>"
@@ -41,7 +42,44 @@ func (r *genesisReport) writeText(output io.Writer) {
 		fmt.Fprintf(output, "%s\t%s\t%d\t%s\t%s\n", denom.LedgerID, denom.Denom, denom.AccountCount, denom.MinimumFee,
 			units.formatCoin(denom.Supply, denom.Denom))
 	}
+	r.writeRisks(output)
 	fmt.Fprintln(output, "\nnetwork ID", r.NetworkID)
+}
+
+func (r *genesisReport) writeRisks(output io.Writer) {
+	var warnings []string
+	fmt.Fprintln(output, "\nLEDGER\tVALIDATORS\tFAILURES SURVIVED\tVALIDATORS THAT CAN FORGE")
+	for _, ledger := range r.Ledgers {
+		fmt.Fprintf(output, "%s\t%d\t%d\t%d\n", ledger.LedgerID, ledger.ValidatorCount, ledger.ToleratedFailures, ledger.ForgingCount)
+		if ledger.ToleratedFailures == 0 {
+			warnings = append(warnings, fmt.Sprintf("one validator can stop %s, because it has at least a third of the power", ledger.LedgerID))
+		}
+		if ledger.ForgingCount == 1 {
+			warnings = append(warnings, fmt.Sprintf(
+				"one validator can forge any block of %s, and take the other ledger's escrow, because it has over two thirds of the power", ledger.LedgerID))
+		}
+	}
+	fmt.Fprintln(output, "\nLEDGER\tDENOM\tINFLOW LIMIT\tFEES FOR 1 GB OF NEW ACCOUNTS")
+	for _, denom := range r.Denoms {
+		cost := "more than any supply"
+		if denom.GigabyteCost != nil {
+			cost = denomTable{{Name: denom.Denom, Symbol: denom.Symbol, Decimals: denom.Decimals}}.formatCoin(*denom.GigabyteCost, denom.Denom)
+		}
+		inflowLimit := "none"
+		if denom.HasInflowLimit {
+			inflowLimit = "set"
+		}
+		fmt.Fprintf(output, "%s\t%s\t%s\t%s\n", denom.LedgerID, denom.Denom, inflowLimit, cost)
+		if denom.MinimumFee.IsZero() {
+			warnings = append(warnings, fmt.Sprintf("any holder of %s of %s can fill the validators' memory without a fee", denom.Denom, denom.LedgerID))
+		}
+	}
+	if len(warnings) > 0 {
+		fmt.Fprintln(output)
+	}
+	for _, warning := range warnings {
+		fmt.Fprintf(output, "Warning: %s.\n", warning)
+	}
 }
 
 func (a *application) newGenesisCommand() *cobra.Command {

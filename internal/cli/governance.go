@@ -300,7 +300,8 @@ func (a *application) submitProposal(
 	if hasEffect, err := host.hasEffectOf(ctx, ledger, operation); err != nil || hasEffect {
 		return nil, host, err
 	}
-	if host.ProtocolVersion != approved.ProtocolVersion {
+	// Version 4 executes the proposals of version 3.
+	if host.ProtocolVersion != approved.ProtocolVersion && (host.ProtocolVersion != protocol.Version4 || approved.ProtocolVersion != protocol.Version3) {
 		return nil, host, protocol.Rejectf(protocol.CodeObsoleteVersion, "protocol_version", approved.ProtocolVersion,
 			"is not the version of ledger %s; propose and approve again", ledger.ID())
 	}

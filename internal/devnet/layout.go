@@ -161,6 +161,7 @@ func (l *layout) describeLedger(options LedgerOptions, demoAddresses []protocol.
 			ID:            options.ID,
 			BlockInterval: tomlfile.Duration{Duration: options.BlockInterval},
 			Limits:        options.Limits,
+			FlowLimits:    options.FlowLimits,
 		},
 		Accounts:    slices.Clip(options.Accounts),
 		PaymentKeys: options.PaymentKeys,

@@ -96,6 +96,8 @@ type LedgerOptions struct {
 	ValidatorCount int
 	// Limits is nil for the defaults.
 	Limits *protocol.LedgerLimits
+	// FlowLimits need a genesis of version 4.
+	FlowLimits []genesis.FlowLimit
 	// Accounts are funded in addition to the demo accounts. Create may reorder the slice.
 	Accounts []genesis.Account
 	// PaymentKeys is launch.Ledger.PaymentKeys.

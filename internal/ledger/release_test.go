@@ -5,6 +5,7 @@ import (
 	"compress/gzip"
 	"encoding/json"
 	"flag"
+	"fmt"
 	"os"
 	"testing"
 
@@ -19,7 +20,7 @@ import (
 // one validator. It has set changes, a freeze and a recovery, memos with U+0000, and ends with batches in flight.
 var releaseBlocksPath = flag.String("release-blocks", "testdata/release-0.1.0-blocks.json.gz", "blocks recorded by release 0.1.0")
 
-// releaseBlock is a block, with its bodies inline, and what release 0.1.0 made of it.
+// releaseBlock is a block, with its bodies inline, and what a release made of it.
 type releaseBlock struct {
 	LedgerID string   `json:"ledger_id"`
 	Items    [][]byte `json:"items"`
@@ -32,8 +33,8 @@ type releaseBlock struct {
 }
 
 // replayRelease requires the release's decision, trailer and snapshot for each block. It calls onBlock after each.
-func replayRelease(t *testing.T, pair *ledgertest.Pair, onBlock func()) {
-	compressed, err := os.ReadFile(*releaseBlocksPath)
+func replayRelease(t *testing.T, path string, pair *ledgertest.Pair, onBlock func()) {
+	compressed, err := os.ReadFile(path)
 	require.NoError(t, err)
 	reader, err := gzip.NewReader(bytes.NewReader(compressed))
 	require.NoError(t, err)
@@ -73,7 +74,7 @@ func TestBlocksOfRelease010ReplayExactlyAndThenUpgrade(t *testing.T) {
 	pair := ledgertest.NewPair(t, ledgertest.Options{Version: protocol.Version1, ValidatorCount: 1})
 	model := newPromiseModel(t, pair)
 	model.allowsFreezing = true
-	replayRelease(t, pair, model.checkNewBlocks)
+	replayRelease(t, *releaseBlocksPath, pair, model.checkNewBlocks)
 	require.NotZero(t, pair.Kestrel.State().Channels().LiveCounts().Packets)
 	require.NotZero(t, pair.Osprey.State().Channels().LiveCounts().Receipts)
 
@@ -81,4 +82,28 @@ func TestBlocksOfRelease010ReplayExactlyAndThenUpgrade(t *testing.T) {
 		host.Upgrade()
 	}
 	model.finishTransfers()
+}
+
+// The code of release 0.3.0 recorded these files, from histories of the property test with one validator. They have
+// pauses, listings, flow limits and recoveries, and the first also has the upgrade to version 3. Beside each block is a
+// neighboring one with its outcome on the same parent. The last block of each ledger delivers and refunds packets, and
+// directly precedes version 4, so validators of that release execute it too.
+func TestBlocksOfRelease030ReplayExactlyAndThenUpgrade(t *testing.T) {
+	for _, version := range []protocol.Version{protocol.Version2, protocol.Version3} {
+		pair := ledgertest.NewPair(t, ledgertest.Options{Version: version, ValidatorCount: 1})
+		replayRelease(t, fmt.Sprintf("testdata/release-0.3.0-version%d-blocks.json.gz", version), pair, func() {})
+		for _, host := range []*ledgertest.Ledger{pair.Kestrel, pair.Osprey} {
+			require.Equal(t, host.Height()+1, host.State().ActivationHeight())
+			require.Equal(t, protocol.Version4, host.State().Version())
+			before := host.GetBlock(host.Height())
+			host.CommitEmptyBlocks(1)
+			after := host.GetBlock(host.Height())
+			require.Equal(t, before.Trailer.ActivationHeight, after.Trailer.ActivationHeight)
+			require.Equal(t, before.Trailer.BalancesRoot, after.Trailer.BalancesRoot)
+			for _, key := range [][]byte{protocol.BuildParametersKey(), protocol.BuildInboundHistoryKey()} {
+				require.Equal(t, getEntry(before, key), getEntry(after, key), "the activation changes key %x", key)
+			}
+		}
+		pair.RelayUntilIdle()
+	}
 }

@@ -13,14 +13,36 @@ import (
 // sharedStateTimeout bounds the wait for state that only adds detail to an answer.
 const sharedStateTimeout = 2 * time.Second
 
-// GetUpgrade returns the protocol version that is active at minHeight or later, with its first height. It is zero
-// before version 3, where a header shows the version.
-func (l *Ledger) GetUpgrade(ctx context.Context, minHeight uint64) (protocol.Upgrade, error) {
-	state, err := l.proveSharedState(ctx, protocol.BuildVersionKey(), max(minHeight, l.Source.GetTipHeight()))
+// GetBlockVersion returns the protocol version of the block at height, if that is at least 2, or 0 if the ledger's state no longer
+// shows it. A header distinguishes only version 1 from the later ones.
+func (l *Ledger) GetBlockVersion(ctx context.Context, height uint64) (protocol.Version, error) {
+	stateHeight := max(height, l.Source.GetTipHeight())
+	state, err := l.proveSharedState(ctx, protocol.BuildVersionKey(), stateHeight)
 	if err != nil {
-		return protocol.Upgrade{}, err
+		return 0, err
 	}
-	return protocol.DecodeUpgrade(state.Value)
+	switch active, err := protocol.DecodeUpgrade(state.Value); {
+	case err != nil:
+		return 0, err
+	case height >= active.ActivationHeight:
+		return max(active.Version, protocol.Version2), nil
+	case active.Version == protocol.Version3:
+		return protocol.Version2, nil
+	}
+	// Version 4 has replaced the first height of version 3. The inbound history starts there, until it is truncated.
+	if state, err = l.proveSharedState(ctx, protocol.BuildInboundHistoryKey(), stateHeight); err != nil {
+		return 0, err
+	}
+	switch histories, err := protocol.DecodeInboundHistory(state.Value); {
+	case err != nil || len(histories) == 0:
+		return 0, err
+	case height >= histories[0].Changes[0].FirstHeight:
+		return protocol.Version3, nil
+	case len(histories[0].Changes) < protocol.MaxInboundChanges:
+		return protocol.Version2, nil
+	default:
+		return 0, nil
+	}
 }
 
 // DescribeDenoms returns the proven parameters of each denom, with what remains of its flow limits.

@@ -82,7 +82,7 @@ func (a *API) getBlock(request *http.Request) (*blockBody, error) {
 	if err := ledger.CheckFinalGap(eventlog.HeightRange{First: height, Last: height}); err != nil {
 		return nil, err
 	}
-	upgrade, upgradeErr := ledger.GetUpgrade(request.Context(), height)
+	version, _ := ledger.GetBlockVersion(request.Context(), height) // It is 0 while no validator answers.
 	if err := admission.BeginRead(request.Context()); err != nil {
 		return nil, err
 	}
@@ -94,10 +94,8 @@ func (a *API) getBlock(request *http.Request) (*blockBody, error) {
 		Height: height, Hash: header.Hash(), Time: header.CommitTime().UTC(),
 		ProtocolVersion: header.Trailer.Version(), Header: header.Encode(),
 	}
-	if upgradeErr != nil && body.ProtocolVersion != protocol.Version1 {
-		body.ProtocolVersion = 0 // Only a validator can tell version 2 from 3.
-	} else if upgrade.ActivationHeight <= height {
-		body.ProtocolVersion = max(body.ProtocolVersion, upgrade.Version)
+	if body.ProtocolVersion != protocol.Version1 {
+		body.ProtocolVersion = version
 	}
 	for _, event := range summaries {
 		summary := event.(*protocol.BlockSummary)

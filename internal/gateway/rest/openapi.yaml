@@ -214,7 +214,7 @@ components:
         height: {$ref: "#/components/schemas/Height"}
         hash: {$ref: "#/components/schemas/Hash"}
         time: {$ref: "#/components/schemas/Time"}
-        protocol_version: {type: integer, description: Absent while the ledger is unreachable.}
+        protocol_version: {type: integer, description: "Absent while the ledger is unreachable, or if its state no longer shows the version of an old block."}
         proposer: {type: string}
         light_client_height: {$ref: "#/components/schemas/Height"}
         light_client_frozen: {type: boolean}

@@ -12,9 +12,10 @@ import (
 
 // Summary describes the network that WriteFiles wrote, so that an operator can compare it with the books.
 type Summary struct {
-	Files     []string       `json:"files"`
-	NetworkID protocol.Hash  `json:"network_id"`
-	Denoms    []DenomSummary `json:"denoms"`
+	Files     []string        `json:"files"`
+	NetworkID protocol.Hash   `json:"network_id"`
+	Denoms    []DenomSummary  `json:"denoms"`
+	Ledgers   []LedgerSummary `json:"ledgers"`
 }
 
 // DenomSummary describes the initial holders of a native denom.
@@ -27,6 +28,10 @@ type DenomSummary struct {
 	// AccountCount counts the nonzero balances.
 	AccountCount int             `json:"account_count"`
 	Supply       protocol.Amount `json:"supply"`
+	// GigabyteCost is the fees for which anyone can fill a gigabyte of each validator's memory with new balances.
+	GigabyteCost *protocol.Amount `json:"gigabyte_cost,omitempty"`
+	// HasInflowLimit means that a flow limit bounds what the other ledger can take from the escrow.
+	HasInflowLimit bool `json:"has_inflow_limit"`
 }
 
 // WriteFiles creates directory, which must not exist. After an error it leaves nothing behind.
@@ -53,8 +58,9 @@ func (n *Network) WriteFiles(directory string) (*Summary, error) {
 		return nil, errors.Join(err, os.RemoveAll(directory))
 	}
 	summary := &Summary{Files: files.Paths, NetworkID: files.Genesis.ComputeNetworkID()}
-	for _, ledger := range network.Ledgers {
+	for index, ledger := range network.Ledgers {
 		summary.Denoms = append(summary.Denoms, summarizeDenoms(ledger)...)
+		summary.Ledgers = append(summary.Ledgers, summarizeValidators(ledger.Genesis.ID, files.Genesis.Ledgers[index].Validators))
 	}
 	return summary, nil
 }
@@ -63,6 +69,7 @@ func summarizeDenoms(ledger launch.Ledger) (summaries []DenomSummary) {
 	for index, denom := range ledger.Genesis.Denoms {
 		summary := DenomSummary{
 			LedgerID: ledger.Genesis.ID, Denom: denom.Name, Symbol: denom.Symbol, Decimals: denom.Decimals, MinimumFee: denom.MinimumFee,
+			GigabyteCost: computeGigabyteCost(denom.MinimumFee), HasInflowLimit: !ledger.Genesis.GetFlowLimit(denom.Name).MaxInflow.IsZero(),
 		}
 		for _, account := range ledger.Accounts {
 			if balance := account.Balances[index]; !balance.IsZero() {

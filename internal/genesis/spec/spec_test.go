@@ -110,7 +110,7 @@ func TestOutputIsReproducibleAndConfigurationsListEveryPeer(t *testing.T) {
 	require.NotEmpty(t, settings.TLSKeyFile)
 	require.Len(t, settings.Peers, 1)
 	require.Equal(t, "a.example:3", settings.Peers[0].PeerAddress)
-	require.Equal(t, DenomSummary{LedgerID: "osprey", Denom: "uusd", AccountCount: 2, Supply: protocol.NewAmount(12)},
+	require.Equal(t, DenomSummary{LedgerID: "osprey", Denom: "uusd", AccountCount: 2, Supply: protocol.NewAmount(12), GigabyteCost: new(protocol.Amount)},
 		summary.Denoms[3])
 	document, err := genesis.Load(settings.GenesisFile)
 	require.NoError(t, err)
