@@ -271,7 +271,7 @@ func TestStatementOfAnUnfinishedOrImpossibleRangeIsRefused(t *testing.T) {
 }
 
 func TestOpenStartMovesPastARefundThatNoEndpointCanExplain(t *testing.T) {
-	n := startNetworkOfSize(t, 4)
+	n := startNetworkWith(t, ledgertest.Options{Version: protocol.Version3})
 	expiring := n.Kestrel.BuildTransfer(8)
 	expiring.TimeoutHeight = 1
 	n.Kestrel.CommitTransactions(n.Kestrel.SignOperation(0, expiring))

@@ -158,6 +158,9 @@ func (o *Options) validate() error {
 				ledger.ID, ledger.ValidatorCount, protocol.MaxValidators)
 		}
 	}
+	if err := o.validateFlowLimits(); err != nil {
+		return err
+	}
 	for group, count := range o.Relayers {
 		if !pathElementPattern.MatchString(group) {
 			return fmt.Errorf("relayer group %q does not match %s", group, pathElementPattern)
@@ -176,6 +179,24 @@ func (o *Options) validate() error {
 	}
 	if maxBasePort := maxPort - o.CountPorts() + 1; o.BasePort < 1 || o.BasePort > maxBasePort {
 		return fmt.Errorf("base port is %d, expected 1 to %d for %d ports", o.BasePort, maxBasePort, o.CountPorts())
+	}
+	return nil
+}
+
+// validateFlowLimits precedes the first file, so that a mistyped denom leaves no directory behind.
+func (o *Options) validateFlowLimits() error {
+	var ledgers [2]genesis.Ledger
+	for index, ledger := range o.Ledgers {
+		ledgers[index] = genesis.Ledger{ID: ledger.ID, FlowLimits: ledger.FlowLimits}
+		for _, name := range ledger.Denoms {
+			ledgers[index].Denoms = append(ledgers[index].Denoms, genesis.Denom{Name: name})
+		}
+	}
+	for index := range ledgers {
+		view := genesis.View{Version: cmp.Or(o.GenesisVersion, genesis.FormatVersion), Host: &ledgers[index], Counterparty: &ledgers[1-index]}
+		if err := view.ValidateFlowLimits(); err != nil {
+			return fmt.Errorf("ledger %s: %w", view.Host.ID, err)
+		}
 	}
 	return nil
 }

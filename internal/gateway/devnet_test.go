@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -267,4 +268,19 @@ func TestGatewayFollowsAVersion1NetworkThroughItsUpgrade(t *testing.T) {
 	require.Equal(t, before.Settled.Height, status.Settled.Height)
 	_, err = wallet.GetProof(ctx, client.Reference{ID: after.ID})
 	require.NoError(t, err)
+}
+
+func TestRESTKeepsTheVersionOfEachBlockAfterTwoUpgrades(t *testing.T) {
+	d := startGatewayDevnet(t, protocol.Version2)
+	ctx := newTestContext(t)
+	require.NoError(t, d.UpgradeLedger(ctx, d.wallet))
+	tip, err := d.wallet.GetTip(ctx)
+	require.NoError(t, err)
+	d.gateway.waitForCoverage(ctx, t, hasKestrelHeights(1, tip.Height()))
+	rest := newRESTClient(t, d.gateway.url)
+	var versions []string
+	for height := range tip.Height() {
+		versions = append(versions, fmt.Sprint(rest.getObject(http.StatusOK, "/v1/ledgers/kestrel/blocks/%d", height+1)["protocol_version"]))
+	}
+	require.Equal(t, []string{"2", "3", "4"}, slices.Compact(versions))
 }

@@ -39,7 +39,8 @@ func (v View) BuildLedgerParameters() protocol.LedgerParameters {
 	return parameters
 }
 
-func (v View) validateFlowLimits() error {
+// ValidateFlowLimits checks the host's FlowLimits against the denoms of both ledgers.
+func (v View) ValidateFlowLimits() error {
 	if len(v.Host.FlowLimits) > 0 && v.Version < protocol.Version4 {
 		return errors.New("flow_limits needs version 4")
 	}

@@ -118,7 +118,7 @@ func (g *Genesis) Validate() error {
 	}
 	for index := range g.Ledgers {
 		view := View{Version: protocol.Version(g.Version), Host: &g.Ledgers[index], Counterparty: &g.Ledgers[1-index]}
-		if err := view.validateFlowLimits(); err != nil {
+		if err := view.ValidateFlowLimits(); err != nil {
 			return fmt.Errorf("ledgers[%d]: %w", index, err)
 		}
 	}

@@ -28,7 +28,7 @@ type DenomSummary struct {
 	// AccountCount counts the nonzero balances.
 	AccountCount int             `json:"account_count"`
 	Supply       protocol.Amount `json:"supply"`
-	// GigabyteCost is the fees for which anyone can fill a gigabyte of each validator's memory with new balances.
+	// GigabyteCost is the fees for which anyone can fill a gigabyte of each validator's memory with new accounts.
 	GigabyteCost *protocol.Amount `json:"gigabyte_cost,omitempty"`
 	// HasInflowLimit means that a flow limit bounds what the other ledger can take from the escrow.
 	HasInflowLimit bool `json:"has_inflow_limit"`

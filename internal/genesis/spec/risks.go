@@ -7,9 +7,9 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// balancesPerGigabyte is the fewest balances that fill a gigabyte of a validator's memory, at the bound of 150 bytes
-// for one. A send of one base unit creates a balance for one minimum fee.
-const balancesPerGigabyte = 1_000_000_000 / 150
+// feesPerGigabyte is the fewest minimum fees that fill a gigabyte of a validator's memory for good. The cheapest way is a
+// new account with an account sequence, which takes up to 464 bytes for two fees (journal/chosen-keys.md).
+const feesPerGigabyte = 2 * 1_000_000_000 / 464
 
 // LedgerSummary describes the faults that a ledger's initial validators tolerate, if the most powerful ones have them.
 type LedgerSummary struct {
@@ -40,7 +40,7 @@ func summarizeValidators(ledgerID string, validators protocol.ValidatorSet) Ledg
 
 // computeGigabyteCost returns nil if the cost exceeds every possible supply.
 func computeGigabyteCost(minimumFee protocol.Amount) *protocol.Amount {
-	if cost, ok := minimumFee.Mul(balancesPerGigabyte); ok {
+	if cost, ok := minimumFee.Mul(feesPerGigabyte); ok {
 		return &cost
 	}
 	return nil
