@@ -133,6 +133,7 @@ func (e *Explorer) NewHandler() http.Handler {
 	mux.Handle("GET /api/denoms", serveDocument(e, e.listDenoms))
 	mux.Handle("GET /api/transactions/{id}", serveDocument(e, e.getTransaction))
 	mux.Handle("GET /api/addresses/{address}", serveDocument(e, e.getAddress))
+	mux.Handle("GET /api/addresses/{address}/payment", serveDocument(e, e.getPayment))
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, "ok\n") })
 	return web.AddSecurityHeaders(mux)
 }

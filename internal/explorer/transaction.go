@@ -29,19 +29,29 @@ type transactionResponse struct {
 	// Returned is what a refund paid back: the amount, and the share of the fee that a delivery would have earned.
 	Returned    protocol.Amount `json:"returned,omitzero"`
 	DisplayMemo string          `json:"display_memo,omitempty"`
+	// status is the source of Transaction, or nil.
+	status *client.Status
 }
 
 func (e *Explorer) getTransaction(request *http.Request) (*transactionResponse, error) {
-	ctx := request.Context()
 	reference, err := client.ParseReference(request.PathValue("id"))
 	if err != nil {
 		return nil, err
 	}
+	return e.describeReference(request.Context(), reference)
+}
+
+func (e *Explorer) describeReference(ctx context.Context, reference client.Reference) (*transactionResponse, error) {
 	// The caveats come first, so that they name every block that the search did not see.
 	detail := "no block on this server has it, which does not prove that it failed" + e.describeSearchCaveats()
 	update, hasGap, err := e.findTransaction(ctx, reference)
 	if err != nil {
 		return nil, err
+	}
+	if update.Transaction == nil {
+		if winner, err := e.describeWinner(ctx, reference); winner != nil || err != nil {
+			return winner, err
+		}
 	}
 	status := &client.Status{ID: reference.ID}
 	switch state := update.GetState(); {
@@ -124,6 +134,9 @@ func (l *ledger) convertTransaction(id protocol.Hash, indexed service.IndexedSta
 	if status.Kind == protocol.OperationTransfer {
 		status.State = transferStates[indexed.Transaction.Outcome]
 	}
+	if status.Kind == protocol.OperationCancelPayment {
+		err = l.addCancel(status)
+	}
 	if status.State == client.StateSaved {
 		status.Declined = indexed.IsDeclined
 		if indexed.HasGap {
@@ -131,7 +144,7 @@ func (l *ledger) convertTransaction(id protocol.Hash, indexed service.IndexedSta
 			status.State = client.StateUndetermined
 		}
 	}
-	return status, &details.Batch, nil
+	return status, &details.Batch, err
 }
 
 func convertMilestone(milestone *index.Milestone) client.Milestone {
@@ -139,7 +152,7 @@ func convertMilestone(milestone *index.Milestone) client.Milestone {
 }
 
 func (l *ledger) newResponse(status *client.Status, conditions statusreport.Conditions) *transactionResponse {
-	response := &transactionResponse{Transaction: *statusreport.NewTransaction(l.Source.Ledger, status, conditions)}
+	response := &transactionResponse{Transaction: *statusreport.NewTransaction(l.Source.Ledger, status, conditions), status: status}
 	response.DisplayMemo = protocol.EscapeText(status.Packet.Memo)
 	if status.State == client.StateRefunded {
 		response.Returned, _ = status.Packet.Amount.Add(status.Packet.Fee) // The sender once held this sum.

@@ -3,7 +3,7 @@
 /** A Unix time in milliseconds and a value. */
 export type Point = [number, number];
 
-export type State = "unknown" | "pending" | "rejected" | "not_included" | "executed" | "saved" | "undetermined" | "credited" | "acknowledged" | "refunded";
+export type State = "unknown" | "pending" | "rejected" | "not_included" | "executed" | "saved" | "undetermined" | "credited" | "acknowledged" | "refunded" | "cancelled" | "conflict";
 
 export interface Coin {
   denom: string;
@@ -91,7 +91,12 @@ export interface Account extends Timeline {
 }
 
 export interface Transaction {
-  id: string;
+  /** Absent for a payment ID whose transaction is not known. */
+  id?: string;
+  payment_id?: string;
+  cancel?: { sender: string; fee: Coin };
+  /** In the state conflict, the different payment that used payment_id. */
+  winner?: Transaction;
   ledger?: string;
   state: State;
   detail: string;

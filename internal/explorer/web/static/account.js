@@ -39,15 +39,29 @@ function renderFilters(parameters) {
   /** @type {(view: string, label: string) => Element} */
   const renderTab = (view, label) =>
     createElement("a", { href: buildFragment(parameters, { view, cursor: "" }), "aria-current": String(view === (parameters.get("view") ?? "payments")) }, label);
-  const input = createElement("input", { id: "memo", type: "search", placeholder: "Exact memo", "aria-label": "Exact memo", value: parameters.get("memo") ?? "" });
-  const form = createElement("form", {}, input, createElement("button", {}, "Filter"));
+  const memoForm = renderSearchForm({ name: "memo", label: "Exact memo", action: "Filter", value: parameters.get("memo") ?? "" }, (memo) =>
+    buildFragment(parameters, { memo, cursor: "" }),
+  );
+  const paymentForm = renderSearchForm({ name: "payment-id", label: "Exact ID of a payment from this address", action: "Find", value: "" }, (id) =>
+    buildFragment(new URLSearchParams(), { q: parameters.get("q") ?? "", id }),
+  );
+  return createElement("nav", { class: "filters" }, renderTab("payments", "Payments"), renderTab("changes", "All balance changes"), memoForm, paymentForm);
+}
+
+/**
+ * @param {{ name: string, label: string, action: string, value: string }} field
+ * @param {(text: string) => string} buildTarget Returns the URL fragment for the entered text.
+ */
+function renderSearchForm({ name, label, action, value }, buildTarget) {
+  const input = createElement("input", { id: name, type: "search", placeholder: label, "aria-label": label, value });
+  const form = createElement("form", { id: `${name}-search` }, input, createElement("button", {}, action));
   form.addEventListener("submit", (event) => {
     event.preventDefault();
-    location.hash = buildFragment(parameters, { memo: /** @type {HTMLInputElement} */ (input).value, cursor: "" });
-    // Going back restores this element, which must then show its own page's filter.
+    location.hash = buildTarget(/** @type {HTMLInputElement} */ (input).value);
+    // Going back restores this element, which must then show its own page's value.
     /** @type {HTMLFormElement} */ (form).reset();
   });
-  return createElement("nav", { class: "filters" }, renderTab("payments", "Payments"), renderTab("changes", "All balance changes"), form);
+  return form;
 }
 
 /** @param {Account} account */

@@ -1,4 +1,4 @@
-// Selects the view from the URL fragment (#q=ID or #q=ADDRESS) and keeps it up to date.
+// Selects the view from the URL fragment (#q=ID, #q=ADDRESS or #q=ADDRESS&id=PAYMENT_ID) and keeps it up to date.
 
 import { renderAccount } from "./account.js";
 import { renderNote, setDenoms } from "./components.js";
@@ -79,6 +79,10 @@ async function loadView(parameters, signal) {
   }
   const { kind, identifier } = parseQuery(text);
   document.title = `${kind === "transactions" ? "Transaction" : "Address"} ${abbreviateIdentifier(identifier.split(".")[0])} · ${SITE_TITLE}`;
+  const paymentId = parameters.get("id");
+  if (kind === "addresses" && paymentId) {
+    return renderTransaction(await fetchDocument(`api/addresses/${identifier}/payment?${new URLSearchParams({ id: paymentId })}`, signal));
+  }
   return kind === "transactions"
     ? renderTransaction(await fetchDocument(`api/transactions/${identifier}`, signal))
     : renderAccount(await fetchAccount(identifier, parameters, signal), parameters);

@@ -19,8 +19,9 @@ const DECLINE_CAUSES = {
 export function renderTransaction(transaction) {
   const summary = renderCard(
     { title: transaction.packet ? "Transfer" : "Transaction", annotation: renderBadge(transaction.state), className: "wide" },
-    createElement("p", { class: "identifier" }, transaction.id),
+    createElement("p", { class: "identifier" }, transaction.id ?? `payment ID ${transaction.payment_id}`),
     createElement("p", { class: "detail" }, `${transaction.detail}.`),
+    transaction.winner?.id ? createElement("p", {}, "The payment with this ID: ", renderLink(transaction.winner.id)) : "",
   );
   if (!transaction.included) {
     return [summary];
@@ -74,9 +75,15 @@ function describeMilestone(milestone, included) {
 }
 
 /** @param {Transaction} transaction */
-function listFields({ kind = "", ledger = "", returned, payment, packet, channel_id: channelId, display_memo: displayMemo }) {
+function listFields({ kind = "", ledger = "", returned, payment, payment_id: paymentId, cancel, packet, channel_id: channelId, display_memo: displayMemo }) {
   /** @type {[string, Content][]} */
   const fields = [["Kind", kind]];
+  if (paymentId) {
+    fields.push(["Payment ID", paymentId]);
+  }
+  if (cancel) {
+    fields.push(["Fee", renderCoin(cancel.fee, ledger)], ["Sender", renderLink(cancel.sender, cancel.sender)]);
+  }
   if (payment) {
     fields.push(
       ...listAmounts(payment, ledger, returned),
