@@ -140,17 +140,27 @@ func TestUsedPaymentIDIsRefusedAfterDamageAndAfterASnapshot(t *testing.T) {
 	c.requireRefusals(node)
 	require.Positive(t, node.getMetric("proofrelay_payment_log_repairs_total"))
 
-	t.Log("a checkpoint without its log")
+	// A stop writes nothing to the payment log, so it leaves the files that a kill or a power loss would.
+	t.Log("a restart from a checkpoint")
 	require.Eventually(t, func() bool {
 		return uint64(node.getMetric("proofrelay_store_checkpoint_height")) >= c.useHeights["first of a segment"]
 	}, waitTimeout, pollInterval)
+	c.payOnce("after a checkpoint")
+	waitForHeight(c.useHeights["after a checkpoint"], node)
+	stopNodes(node)
+	startNodes(node)
+	c.requireRefusals(node)
+	require.Zero(t, node.getMetric(fetchedRecordsSeries))
+
+	t.Log("a checkpoint without its log")
 	stopNodes(node)
 	for _, path := range node.listLedgerFiles("payment-log")[1:] {
 		require.NoError(t, os.Remove(path))
 	}
 	startNodes(node)
 	c.requireRefusals(node)
-	require.EqualValues(t, paymentlog.ChunkRecordCount+1, node.getMetric(fetchedRecordsSeries))
+	// The newest checkpoint may or may not have the last payment.
+	require.InDelta(t, paymentlog.ChunkRecordCount+1.5, node.getMetric(fetchedRecordsSeries), 0.5)
 
 	t.Log("an empty disk")
 	stopNodes(node)

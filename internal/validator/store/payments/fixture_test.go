@@ -74,7 +74,7 @@ type testLog struct {
 func tryOpenLog(t testing.TB, filesystem vfs.FS) (*testLog, error) {
 	d, err := disk.Open(filesystem, testDirectory, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
-	log, err := Open(d, Options{segmentSize: testSegmentSize})
+	log, err := Open(d, Options{segmentSize: testSegmentSize, maxBuiltRuns: 3})
 	return &testLog{Log: log, t: t, filesystem: filesystem}, err
 }
 

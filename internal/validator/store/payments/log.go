@@ -41,16 +41,18 @@ type Source func(ctx context.Context, ranges []paymentlog.Range, accept func(pay
 type Options struct {
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
-	// segmentSize replaces paymentlog.ChunkRecordCount in tests.
-	segmentSize uint64
+	// segmentSize and maxBuiltRuns replace paymentlog.ChunkRecordCount and the constant in tests.
+	segmentSize  uint64
+	maxBuiltRuns int
 }
 
 // Log is the payment log of one validator, and implements paymentlog.Index. It is safe for concurrent use.
 type Log struct {
-	disk        *disk.Disk
-	logger      *slog.Logger
-	metrics     metrics
-	segmentSize uint64
+	disk         *disk.Disk
+	logger       *slog.Logger
+	metrics      metrics
+	segmentSize  uint64
+	maxBuiltRuns int
 
 	// Locks are acquired in this order: maintenanceMutex, writeMutex, appendMutex, and one of the others.
 
@@ -107,6 +109,7 @@ func Open(d *disk.Disk, options Options) (*Log, error) {
 		disk:               d,
 		logger:             cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		segmentSize:        cmp.Or(options.segmentSize, paymentlog.ChunkRecordCount),
+		maxBuiltRuns:       cmp.Or(options.maxBuiltRuns, maxBuiltRuns),
 		maintenanceTrigger: make(chan struct{}, 1),
 		queueTrigger:       make(chan struct{}, 1),
 		boundaries:         []protocol.Hash{{}},

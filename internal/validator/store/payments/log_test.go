@@ -71,6 +71,8 @@ func TestSnapshotFetchesOnlyTheSegmentsThatTheLogLacks(t *testing.T) {
 	require.NoError(t, l.appendTo(3*testSegmentSize+9))
 	require.NoError(t, l.restoreTo(30*testSegmentSize+5))
 	require.EqualValues(t, 27*testSegmentSize+5, l.fetchedCount.Load())
+	require.Len(t, l.listFiles(runDirectory), 3, "the first run, the merge of three built runs, and a fourth")
+	l.requireRecords(30*testSegmentSize + 5)
 	require.NoError(t, l.appendTo(32*testSegmentSize))
 	l.requireRecords(32 * testSegmentSize)
 }

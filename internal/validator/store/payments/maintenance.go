@@ -22,6 +22,8 @@ const (
 	runSizeRatio = 8
 	// buildSegmentCount is the number of segments whose entries are sorted in memory at a time.
 	buildSegmentCount = 8
+	// maxBuiltRuns is the number of such runs that a rebuild merges at once, which bounds its open files and buffers.
+	maxBuiltRuns = 256
 	// mergeEntryCount is the number of entries, on average, that a merge sorts at a time.
 	mergeEntryCount = 1 << 15
 )
@@ -137,14 +139,23 @@ func (m maintainer) buildRun(segments segmentRange, readChunk func(segment uint6
 	return m.writeRun(segments, func(write func([]entry) error) error { return write(sorted) })
 }
 
-// buildRuns indexes any number of segments from their files, and calls checkProgress between its steps.
-func (m maintainer) buildRuns(segments segmentRange, checkProgress func() error) (built []*run, err error) {
+// buildRuns indexes any number of segments from their files.
+func (m maintainer) buildRuns(segments segmentRange) (built []*run, err error) {
+	var mergedCount int
 	for first := segments.first; first < segments.end && err == nil; first += buildSegmentCount {
 		var next *run
-		if next, err = m.buildRun(segmentRange{first, min(first+buildSegmentCount, segments.end)}, m.loadSegment); err == nil {
-			built = append(built, next)
-			err = checkProgress()
+		if next, err = m.buildRun(segmentRange{first, min(first+buildSegmentCount, segments.end)}, m.loadSegment); err != nil {
+			break
 		}
+		if built = append(built, next); len(built)-mergedCount == m.maxBuiltRuns {
+			if next, err = m.writeMergedRun(built[mergedCount:]); err != nil {
+				break
+			}
+			err = m.removeRuns(built[mergedCount:], next)
+			built = append(built[:mergedCount], next)
+			mergedCount++
+		}
+		err = errors.Join(err, m.flushSegments())
 	}
 	if err != nil {
 		for _, r := range built {
@@ -168,19 +179,23 @@ func (m maintainer) loadSegment(segment uint64) (paymentlog.Chunk, error) {
 			return nil, err
 		}
 		err = m.source(m.ctx, []paymentlog.Range{expected}, func(chunk paymentlog.Chunk) error { return m.acceptSegment(expected, endHash, chunk) })
-		if err = errors.Join(err, m.ctx.Err(), m.disk.Err()); err != nil {
+		if err = errors.Join(err, m.disk.Err(), m.flushSegments()); err != nil {
 			return nil, err
 		}
 	}
 }
 
-// replaceRuns replaces m.runs[start:end], and removes the files that replacements have not overwritten.
+// replaceRuns replaces m.runs[start:end].
 func (m maintainer) replaceRuns(start, end int, replacements ...*run) error {
 	m.indexMutex.Lock()
 	removed := slices.Clone(m.runs[start:end])
 	m.runs = slices.Replace(m.runs, start, end, replacements...)
 	m.indexMutex.Unlock()
-	var err error
+	return m.removeRuns(removed, replacements...)
+}
+
+// removeRuns closes runs that no lookup uses, and removes the files that replacements have not overwritten.
+func (m maintainer) removeRuns(removed []*run, replacements ...*run) (err error) {
 	for _, r := range removed {
 		r.closeFile()
 		if !slices.ContainsFunc(replacements, func(replacement *run) bool { return replacement.stored == r.stored }) {
@@ -201,7 +216,7 @@ func (m maintainer) repairDamage() error {
 			}
 		}
 		if index := slices.Index(m.runs, damaged.run); index >= 0 {
-			rebuilt, err := m.buildRuns(damaged.run.segmentRange, m.flushSegments)
+			rebuilt, err := m.buildRuns(damaged.run.segmentRange)
 			if err == nil {
 				err = m.replaceRuns(index, index+1, rebuilt...)
 			}
@@ -256,14 +271,18 @@ func (m maintainer) mergeRuns() error {
 		return nil
 	}
 	inputs := slices.Clone(m.runs[start:])
-	segments := segmentRange{inputs[0].first, indexedCount}
-	merged, err := m.writeRun(segments, func(write func([]entry) error) error {
-		return m.mergeEntries(inputs, segments.countSegments()*m.segmentSize, write)
-	})
+	merged, err := m.writeMergedRun(inputs)
 	if err != nil {
 		return err
 	}
 	return m.replaceRuns(start, start+len(inputs), merged)
+}
+
+func (m maintainer) writeMergedRun(inputs []*run) (*run, error) {
+	segments := segmentRange{inputs[0].first, inputs[len(inputs)-1].end}
+	return m.writeRun(segments, func(write func([]entry) error) error {
+		return m.mergeEntries(inputs, segments.countSegments()*m.segmentSize, write)
+	})
 }
 
 // mergeEntries divides the fingerprints into equal intervals, and sorts the entries that inputs have in each.

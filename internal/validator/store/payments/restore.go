@@ -189,7 +189,7 @@ func (m maintainer) restoreIndex(segmentCount uint64) error {
 		var added []*run
 		if missing.countSegments() > 0 {
 			m.logger.Info("indexing payment log", "record_count", missing.countSegments()*m.segmentSize)
-			added, err = m.buildRuns(missing, m.ctx.Err)
+			added, err = m.buildRuns(missing)
 		} else {
 			added, candidates = candidates[:1], candidates[1:]
 			if err = added[0].loadEntries(m.filter, m.ctx.Err); err != nil {
