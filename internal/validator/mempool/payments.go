@@ -14,6 +14,10 @@ import (
 //   - A client's other transactions are refused with protocol.CodePaymentIDPending before any signature is verified.
 //   - In a peer's bundle they stay without a reservation, like a duplicate. Two honest payers cause one such loser, so
 //     only further ones are charged to the sender.
+//
+// A loser takes no space in a block, so it does not count toward the pool's capacity either: a race would otherwise make
+// the pool refuse other senders before a block is full. The limits on a peer's failed transactions bound its memory
+// (trim.go).
 
 // reservedPayment is the reservation of one payment ID.
 type reservedPayment struct {

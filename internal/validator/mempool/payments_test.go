@@ -3,6 +3,7 @@ package mempool
 import (
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -99,4 +100,39 @@ func TestRaceOverEveryPaymentDelaysNoOtherSender(t *testing.T) {
 	require.Equal(t, requestCount*(paymentsPerRequest+2), block.Counts.Transactions)
 	require.Zero(t, getSenderFailures(pool))
 	require.Empty(t, pool.ListCandidates())
+}
+
+func TestLosersOfARaceUseNoCapacity(t *testing.T) {
+	limits := protocol.NewDefaultLimits()
+	limits.MaxTransactionsPerSecond = 500
+	c := newClusterOf(t, ledgertest.NewPair(t, ledgertest.Options{Limits: &limits}).Kestrel, 1, 0)
+	pool := c.pools[0]
+	pool.options.Now = func() time.Time { return pool.options.Schedule.GetSlotTime(1) }
+	// Only the clock of the rate limits advances, so that the capacity is the only limit.
+	now := time.Now()
+	pool.limits.now = func() time.Time { return now }
+	c.finalizeBlock()
+	signPayments := func(firstIndex int) (bundled [][]byte) {
+		for index := range 200 {
+			bundled = append(bundled, c.signPayment(strconv.Itoa(firstIndex+index), 1, 0))
+		}
+		return bundled
+	}
+	// A block holds a weight of 1,000. The 300 payments weigh 600, and the 200 losers would weigh 400.
+	first := signPayments(0)
+	deliverBundle(pool, peer.ID{1}, protocol.EncodeBundle(first))
+	deliverBundle(pool, peer.ID{2}, protocol.EncodeBundle(signPayments(100)))
+	deliverBundle(pool, peer.ID{3}, protocol.EncodeBundle(first[:100]))
+	for range 2 {
+		now = now.Add(time.Minute)
+		c.requireAccepted(pool, c.signTransfers(1, 300, 1)...)
+		pool.flushBundles()
+		c.finalizeBlock() // The next iteration uses rebuilt reservations.
+	}
+	now = now.Add(time.Minute)
+	c.requireRefused(pool, "capacity", c.signTransfers(1, 300, 1)...)
+
+	require.Equal(t, 900, c.finalizeBlock(pool.ListCandidates()...).Counts.Transactions)
+	require.Empty(t, pool.ListCandidates())
+	require.Zero(t, pool.weight)
 }
