@@ -113,7 +113,7 @@ func checkOutcome(status *client.Status) error {
 		return &exitError{exitCancelled, fmt.Errorf("transaction %s cancelled the payment ID", status.ID)}
 	case status.State == client.StateConflict:
 		return fmt.Errorf("%w: %s %s", client.ErrPaymentConflict, status.Winner.Kind, status.Winner.ID)
-	case status.State == client.StateUnknown && status.ID.IsZero():
+	case status.State == client.StateUnknown && status.ID.IsZero() && status.UnusedHeight != 0:
 		return &exitError{exitNotFound, fmt.Errorf("payment ID %s is not used yet; only a cancel rules out a later payment", status.PaymentID)}
 	case status.State == client.StateNotIncluded:
 		return &exitError{exitNotIncluded, fmt.Errorf("transaction %s was not included, and can no longer execute", status.ID)}
