@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"net/http/httptest"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/client"
@@ -85,6 +87,43 @@ func (p *payoutTest) executeProposal(ledgerID, arguments string) {
 	}
 }
 
+type eventDenyingTransport struct{ http.RoundTripper }
+
+func (d eventDenyingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if !strings.HasSuffix(request.URL.Path, "/GetPaymentEvents") {
+		return d.RoundTripper.RoundTrip(request)
+	}
+	recorder := httptest.NewRecorder()
+	err := connect.NewErrorWriter().Write(recorder, request, connect.NewError(connect.CodeNotFound, errors.New("pruned")))
+	return recorder.Result(), err
+}
+
+func TestUsedIDWithoutItsBlockDoesNotBlockOtherWithdrawals(t *testing.T) {
+	p := startPayoutTest(t)
+	unproven := newWithdrawal("1", "kestrel", 1)
+	p.requireState(p.openPayer(), StatePaid, unproven)
+	// The SDK keeps waiting for the events of a recent block.
+	tip, err := p.Ledger.GetTip(p.ctx)
+	require.NoError(t, err)
+	_, err = p.Ledger.WaitForBlock(p.ctx, tip.Height()+3)
+	require.NoError(t, err)
+	p.wrapTransport(func(honest http.RoundTripper) http.RoundTripper { return eventDenyingTransport{honest} })
+	entries, err := p.openPayer().RunRound(p.ctx, []Withdrawal{unproven, newWithdrawal("2", "kestrel", 10)})
+	require.NotEmpty(t, entries, err)
+	require.ErrorIs(t, entries[0].Failure, client.ErrPaymentUnproven)
+	require.Equal(t, []State{StateUnsigned, StateSigned}, []State{entries[0].State, entries[1].State})
+}
+
+// wrapTransport replaces the paying ledger by that of a client whose requests pass through wrap.
+func (p *payoutTest) wrapTransport(wrap func(http.RoundTripper) http.RoundTripper) {
+	config, err := client.LoadNetwork(p.network.NetworkPath())
+	require.NoError(p.t, err)
+	opened, err := client.New(config, client.WithTransportWrapper(wrap))
+	require.NoError(p.t, err)
+	p.t.Cleanup(opened.Close)
+	p.Ledger = opened.Ledgers()[0]
+}
+
 type outageTransport struct {
 	http.RoundTripper
 	isRestored *atomic.Bool
@@ -99,16 +138,9 @@ func (o outageTransport) RoundTrip(request *http.Request) (*http.Response, error
 
 func TestCheckWaitsThroughAnOutage(t *testing.T) {
 	p := startPayoutTest(t)
-	config, err := client.LoadNetwork(p.network.NetworkPath())
-	require.NoError(t, err)
 	var isRestored atomic.Bool
-	opened, err := client.New(config, client.WithTransportWrapper(func(honest http.RoundTripper) http.RoundTripper {
-		return outageTransport{honest, &isRestored}
-	}))
-	require.NoError(t, err)
-	defer opened.Close()
-	p.Ledger = opened.Ledgers()[0]
-	_, err = p.openPayer().Pay(p.ctx, []Withdrawal{newWithdrawal("1", "kestrel", 1)}, func([]*Entry, error) { isRestored.Store(true) })
+	p.wrapTransport(func(honest http.RoundTripper) http.RoundTripper { return outageTransport{honest, &isRestored} })
+	_, err := p.openPayer().Pay(p.ctx, []Withdrawal{newWithdrawal("1", "kestrel", 1)}, func([]*Entry, error) { isRestored.Store(true) })
 	require.NoError(t, err)
 	p.requireSpent(1 + paymentFee)
 }

@@ -52,11 +52,19 @@ func (p *Payer) findPayments(ctx context.Context, entries []*Entry) (unused []*E
 		}
 	}
 	statuses, err := p.options.Ledger.FindPayments(ctx, p.publicKey.Address(), ids)
+	// These errors concern single IDs, which must not hold up the others.
+	var failure error
+	if errors.Is(err, client.ErrPaymentUnproven) || errors.Is(err, client.ErrUsedInGenesis) {
+		failure, err = err, nil
+	}
 	isUsed := make(map[*Entry]bool)
 	unusedHeight = math.MaxUint64
 	for index, status := range statuses {
 		switch entry := owners[index]; {
 		case status == nil:
+			if failure != nil && !isUsed[entry] {
+				isUsed[entry], entry.Failure = true, fmt.Errorf("id %q: %w", entry.ID, failure)
+			}
 		case status.Included.Height == 0:
 			unusedHeight = min(unusedHeight, status.UnusedHeight)
 		case !isUsed[entry]:

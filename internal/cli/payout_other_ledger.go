@@ -136,6 +136,8 @@ func (g *otherLedgerGuard) checkUnusedIDs(ctx context.Context, ids []string) (un
 	switch {
 	case err == nil:
 		return unusedHeight, nil
+	case errors.Is(err, client.ErrPaymentUnproven):
+		// A quorum attests that an ID is used, so --ledger must not skip this error.
 	case errors.Is(err, client.ErrUnavailable) && g.selectingDenom == "" && ctx.Err() == nil:
 		g.printProgress("Ledger %s was not searched for the new ids: %v", other.ID(), err)
 		g.isUnreachable = true
