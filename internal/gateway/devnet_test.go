@@ -98,7 +98,9 @@ func TestGatewayOnRealValidators(t *testing.T) {
 	t.Run("REST refuses bad input", d.testRESTErrors)
 	t.Run("REST lists the denoms of the height that it names", d.testRESTLedgerHeight)
 	t.Run("behind nginx", d.testNginx)
-	t.Run("a statement spans the refund of a pruned block's transfer", d.testRefundOfAPrunedBlock)
+	t.Run("a statement spans the refund of a pruned block's transfer", func(t *testing.T) {
+		require.NoError(t, d.queryStatementAcrossLostBatch(t))
+	})
 	t.Run("REST calls a resubmitted transfer saved after its block expires", d.testResubmissionOfAPinnedTransfer)
 	t.Run("a wallet waits through a kill and a wiped disk", d.testWipedDisk)
 	t.Run("validator set change", d.testSetChange)

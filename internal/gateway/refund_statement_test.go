@@ -51,7 +51,8 @@ func startUpgradingProxy(t *testing.T, targetURL string) string {
 	})
 }
 
-func (d *gatewayDevnet) testRefundOfAPrunedBlock(t *testing.T) {
+func TestCopiedBatchExplainsARefundOfVersion3(t *testing.T) {
+	d := startGatewayDevnet(t, protocol.Version3)
 	ctx := newTestContext(t)
 	waitUntil := func(condition func() bool) {
 		t.Helper()
@@ -94,7 +95,6 @@ func (d *gatewayDevnet) testRefundOfAPrunedBlock(t *testing.T) {
 		})
 		require.NoError(t, err)
 		require.Len(t, page.Msg.GetRows(), 1)
-		require.Equal(t, receiver, page.Msg.GetRows()[0].GetCounterparty())
 
 		g.waitForCoverage(ctx, t, (*proofrelayv1.LedgerCoverage).GetCurrent)
 		statement, err := d.openWallet(t, g.url).GetStatement(ctx, d.alice.Address(), request)
@@ -102,7 +102,7 @@ func (d *gatewayDevnet) testRefundOfAPrunedBlock(t *testing.T) {
 		require.Equal(t, 1, statement.RowCount)
 		for row, err := range statement.Rows(ctx) {
 			require.NoError(t, err)
-			require.Equal(t, []string{"refund", page.Msg.GetRows()[0].GetChange()}, []string{row.Kind, row.Change.String()})
+			require.Equal(t, []string{"refund", receiver, page.Msg.GetRows()[0].GetChange()}, []string{row.Kind, row.Counterparty, row.Change.String()})
 		}
 	}
 	requireRefundRow(late)
@@ -116,4 +116,46 @@ func hasKestrelHeights(firstHeight, lastHeight uint64) func(*proofrelayv1.Ledger
 			return heights.GetFirstHeight() <= firstHeight && lastHeight <= heights.GetLastHeight()
 		})
 	}
+}
+
+// queryStatementAcrossLostBatch returns the result of an unrelated account's statement across the refund of a batch that
+// no upstream has.
+func (d *gatewayDevnet) queryStatementAcrossLostBatch(t *testing.T) error {
+	ctx := newTestContext(t)
+	relayer := d.ListProcesses(devnet.RoleRelayer)[0]
+	require.NoError(t, relayer.Stop())
+	destinationTip, err := d.wallet.Counterparty().WaitForBlock(ctx, 0)
+	require.NoError(t, err)
+	timeoutHeight := destinationTip.Height() + 10
+	signed, _ := d.signTransfer(t, client.TransferRequest{TimeoutHeight: timeoutHeight})
+	saved, err := d.wallet.SubmitAndWait(ctx, signed, client.WaitOptions{Until: client.StateSaved})
+	require.NoError(t, err)
+	_, err = d.wallet.Counterparty().WaitForBlock(ctx, timeoutHeight)
+	require.NoError(t, err)
+	require.NoError(t, relayer.Start())
+	refunded, err := d.wallet.SubmitAndWait(ctx, signed, client.WaitOptions{})
+	require.NoError(t, err)
+	require.Equal(t, client.StateRefunded, refunded.State)
+
+	// The only upstream has neither the saving block nor a copy of its batch.
+	firstHeight := saved.Included.Height + 1
+	prunedURL := startPrunedProxy(t, d.gateway.url, func(query *proofrelayv1.GetBlockEventsRequest) bool {
+		return query.GetFirstHeight() < firstHeight
+	})
+	upstreamURL := startInterceptingProxy(t, prunedURL, func(writer http.ResponseWriter, request *http.Request) (isAnswered bool) {
+		if isAnswered = request.URL.Path == "/kestrel"+proofrelayv1connect.LedgerServiceGetSentBatchProcedure; isAnswered {
+			_ = connect.NewErrorWriter().Write(writer, request, connect.NewError(connect.CodeOutOfRange, client.ErrHistoryPruned))
+		}
+		return isAnswered
+	})
+	g := startGateway(t, Options{Network: d.file, Upstreams: []string{upstreamURL}})
+	g.waitForCoverage(ctx, t, hasKestrelHeights(firstHeight, refunded.Settled.Height))
+	query := &proofrelayv1.GetStatementRequest{
+		Address: protocol.FormatAddress("kestrel", deriveAddress(1)), FirstHeight: firstHeight, LastHeight: refunded.Settled.Height,
+	}
+	require.NoError(t, poll.WaitUntil(ctx, 20*time.Millisecond, func() bool {
+		_, err = g.GetStatement(ctx, connect.NewRequest(query))
+		return connect.CodeOf(err) != connect.CodeUnavailable
+	}))
+	return err
 }

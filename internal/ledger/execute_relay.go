@@ -159,7 +159,8 @@ func (e *execution) settleBatch(message *protocol.RelayMessage) error {
 }
 
 func (e *execution) recordSettlementPayments(message *protocol.RelayMessage, tally *settlementTally) {
-	payments := append(e.events.settlementPayments, tally.refundPayments...)
+	payments := e.events.settlementPayments
+	payments = append(payments, tally.refundPayments...)
 	slices.SortFunc(tally.fees, func(left, right denomSum) int { return cmp.Compare(left.denom, right.denom) })
 	for _, fee := range tally.fees {
 		if !fee.amount.IsZero() {
