@@ -49,7 +49,10 @@ var alterations = map[rules.Rule]alteration{
 	rules.ForgeryIsRejected: func(l, _ *record.Ledger) {
 		l.RelayUploads[0] = record.RelayUpload{Forged: true, Status: "RELAY_STATUS_ACCEPTED"}
 	},
-	rules.ClientIsSound:   func(l, _ *record.Ledger) { l.Blocks[5].ClientFrozen = true },
+	rules.ClientIsSound: func(l, _ *record.Ledger) { l.Blocks[5].ClientFrozen = true },
+	rules.RootsAreGenuine: alterBlocks(func(b *wire.Block) {
+		editElements(b.VerifiedRoots, func(root *wire.VerifiedRoot) { root.ProtocolRoot[0]++ })
+	}),
 	rules.ProgressResumes: addIncident(record.ProgressTimeout),
 
 	rules.BatchesAreShared: alterBatches(func(b *wire.Batch) { b.SourceHeight = 1 }),
@@ -83,6 +86,15 @@ var alterations = map[rules.Rule]alteration{
 		lookup := &l.Lookups[slices.IndexFunc(l.Lookups, func(lookup record.Lookup) bool { return lookup.IncludedHeight != 0 })]
 		*lookup = record.Lookup{ID: lookup.ID, FirstHeight: 1, LastHeight: 1 << 50, SignedNonInclusion: true}
 	},
+
+	rules.OncePerPaymentID:  alterTransactions(func(t *record.Transaction) { t.PaymentID = wire.PaymentID{1} }),
+	rules.PaymentIsRecorded: alterBlocks(func(b *wire.Block) { slices.Reverse(b.Payments) }),
+	rules.AttestationIsTrue: func(l, _ *record.Ledger) {
+		editElements(l.Attestations, func(a *record.PaymentAttestation) { a.Height /= 2 })
+	},
+	rules.SettlementsAreItemized: alterBlocks(func(b *wire.Block) {
+		editElements(b.SettlementPayments, func(payment *wire.SettlementPayment) { payment.Amount = "" })
+	}),
 
 	rules.DepositsAreComplete: func(l, _ *record.Ledger) { l.Deposits[1] = l.Deposits[0] },
 	rules.StatusMatches: func(l, _ *record.Ledger) {

@@ -45,12 +45,13 @@ type Ledger struct {
 	// Blocks[i] is the first verified answer for height i+1.
 	Blocks []*wire.Block
 	// Headers has every distinct pair of an endpoint and a header that it served.
-	Headers    map[HeaderAnswer]bool
-	Tips       []Tip
-	Balances   []BalanceAnswer
-	Lookups    []Lookup
-	Proofs     []ProofAnswer
-	Statements []Statement
+	Headers      map[HeaderAnswer]bool
+	Tips         []Tip
+	Balances     []BalanceAnswer
+	Lookups      []Lookup
+	Attestations []PaymentAttestation
+	Proofs       []ProofAnswer
+	Statements   []Statement
 	// Deposits is the concatenated output of all runs of `proofrelay deposits DepositAddress`.
 	DepositAddress wire.Address
 	Deposits       []Deposit
@@ -75,6 +76,11 @@ type Transaction struct {
 	ExpectedRejection string
 	// IsAlwaysValid is set if any block of the validity window can execute the transaction.
 	IsAlwaysValid bool
+}
+
+// GetPaymentKey returns the sender with the payment ID, which may be zero.
+func (t *Transaction) GetPaymentKey() wire.PaymentKey {
+	return wire.PaymentKey{Sender: t.Sender, PaymentID: t.PaymentID}
 }
 
 // Submission is one SubmitTransactions request. Results is empty if the request failed.
@@ -127,6 +133,14 @@ type Lookup struct {
 	// IncludedHeight is 0 if the endpoint found nothing from FirstHeight to LastHeight.
 	IncludedHeight, FirstHeight, LastHeight uint64
 	SignedNonInclusion                      bool
+}
+
+// PaymentAttestation is one validator's verified answer to GetPayments, which a gateway may have forwarded.
+type PaymentAttestation struct {
+	Endpoint int
+	Sender   wire.Address
+	Height   uint64
+	Uses     []wire.PaymentUse
 }
 
 // ProofAnswer is a verified transfer proof from a gateway.

@@ -120,7 +120,7 @@ func (l *ledger) readStatus(ctx context.Context, id wire.Hash) error {
 		return err
 	}
 	l.withLock(func() { l.FinalStates[id] = state })
-	if state == "not_included" {
+	if state == "not_included" || state == "conflict" { // No block has the transaction.
 		return nil
 	}
 	proofPath := filepath.Join(l.run.Directory, l.ID+".proof")

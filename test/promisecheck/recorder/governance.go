@@ -87,7 +87,7 @@ func (l *ledger) submitInvalidProposals(ctx context.Context, next wire.Proposal)
 	return l.waitForHeight(ctx, height+2)
 }
 
-// upgradeNetwork replaces the binary of one process at a time, and activates version 3 on both ledgers.
+// upgradeNetwork replaces the binary of one process at a time, and activates version 4 on both ledgers.
 func (r *run) upgradeNetwork(ctx context.Context) error {
 	r.Logger.Info("replacing the binaries")
 	if err := r.cluster.ReplacePreviousBinary(); err != nil {
@@ -111,7 +111,7 @@ func (r *run) upgradeNetwork(ctx context.Context) error {
 		return err
 	}
 	r.hasCurrentBinaries.Store(true)
-	return r.forEachLedger(ctx, (*ledger).activateVersion3)
+	return r.forEachLedger(ctx, (*ledger).activateVersion4)
 }
 
 func (l *ledger) restartInTurn(ctx context.Context) error {
@@ -127,13 +127,14 @@ func (l *ledger) restartInTurn(ctx context.Context) error {
 	return nil
 }
 
-func (l *ledger) activateVersion3(ctx context.Context) error {
-	l.run.Logger.Info("activating version 3 on " + l.ID)
+// activateVersion4 returns once the ledger accepts payment IDs, which takes longer than one progress timeout.
+func (l *ledger) activateVersion4(ctx context.Context) error {
+	l.run.Logger.Info("activating version 4 on " + l.ID)
 	_, block, err := l.executeDraft(ctx, func() draft {
 		return l.buildGovernance(wire.Proposal{Action: wire.ActionUpgrade}, l.getQuorumSize())
 	})
-	if err != nil {
-		return err
+	for err == nil && l.getHeight() < block.Height+wire.ActivationDelay+uint64(maxValidity/l.BlockInterval) {
+		err = l.waitForHeight(ctx, l.getHeight()+1)
 	}
-	return l.waitForHeight(ctx, block.Height+wire.ActivationDelay)
+	return err
 }

@@ -45,6 +45,8 @@ type ledger struct {
 	// signedIDs lists all transactions, and expiringIDs those with a validity of a few blocks.
 	signedIDs, expiringIDs []wire.Hash
 	channels               []openedChannel
+	// paymentIDs has the IDs that each sender has signed.
+	paymentIDs map[wire.Address][]wire.PaymentID
 	// expiringEncodings has the signed bytes of expiringIDs.
 	expiringEncodings map[wire.Hash][]byte
 	// watchedStates has the latest state of each wallet that still waits.
@@ -70,6 +72,7 @@ func newLedger(r *run, index int) *ledger {
 	return &ledger{
 		run: r, index: index, depositCursor: "1", Ledger: recorded,
 		expiringEncodings: map[wire.Hash][]byte{}, watchedStates: map[wire.Hash]string{}, nextSequences: map[wire.Address]uint64{},
+		paymentIDs: map[wire.Address][]wire.PaymentID{},
 	}
 }
 
@@ -115,9 +118,12 @@ func (l *ledger) getHeight() (height uint64) {
 	return height
 }
 
-// getHeaderHeight returns the highest height of a verified header in any answer.
+// getHeaderHeight returns the highest height of a verified header or a payment attestation in any answer.
 func (l *ledger) getHeaderHeight() (height uint64) {
 	l.withLock(func() {
+		for _, attestation := range l.Attestations {
+			height = max(height, attestation.Height)
+		}
 		for answer := range l.Headers {
 			height = max(height, answer.Height)
 		}

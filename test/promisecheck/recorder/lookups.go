@@ -103,12 +103,16 @@ func (l *ledger) addAbsences(endpoint *cluster.Endpoint, id wire.Hash, ranges []
 	}
 }
 
-// verifyNonInclusion verifies and records a statement. A validator signs its own, and a gateway forwards any validator's.
-func (l *ledger) verifyNonInclusion(endpoint *cluster.Endpoint, id wire.Hash, searched heightRange, signed validatorSignature) error {
+// isSignedFor verifies a statement from endpoint. A validator signs its own, and a gateway forwards any validator's.
+func (l *ledger) isSignedFor(endpoint *cluster.Endpoint, statement []byte, signed validatorSignature) bool {
 	signerIndex := slices.IndexFunc(l.Validators, func(key ed25519.PublicKey) bool { return hex.EncodeToString(key) == signed.PublicKey })
-	statement := l.EncodeNonInclusion(id, searched.FirstHeight, searched.LastHeight)
 	isExpectedSigner := signerIndex == endpoint.Index || signerIndex >= 0 && l.IsGateway(endpoint.Index)
-	if !isExpectedSigner || !ed25519.Verify(l.Validators[signerIndex], statement, signed.Signature) {
+	return isExpectedSigner && ed25519.Verify(l.Validators[signerIndex], statement, signed.Signature)
+}
+
+// verifyNonInclusion verifies and records a statement.
+func (l *ledger) verifyNonInclusion(endpoint *cluster.Endpoint, id wire.Hash, searched heightRange, signed validatorSignature) error {
+	if !l.isSignedFor(endpoint, l.EncodeNonInclusion(id, searched.FirstHeight, searched.LastHeight), signed) {
 		return fmt.Errorf("the non-inclusion statement of %s for %v in %+v has an invalid signature", signed.PublicKey, id, searched)
 	}
 	l.addLookup(record.Lookup{

@@ -26,6 +26,7 @@ func (l *ledger) startObservers(group *taskGroup, endpoint *cluster.Endpoint) {
 		return l.queryBalances(ctx, endpoint, pickElement(l.addresses))
 	})
 	repeatQuery(pollInterval, l.withRandomTransaction(l.queryTransaction))
+	repeatQuery(2*pollInterval, l.queryPayments)
 	repeatQuery(l.BlockInterval, func(ctx context.Context, endpoint *cluster.Endpoint) error {
 		_, err := l.queryBlock(ctx, endpoint, 1+rand.Uint64N(l.getHeight()+1))
 		return err

@@ -46,8 +46,8 @@ type run struct {
 	// relayers run during the load, and finalRelayer only after it.
 	relayers     []*cluster.Process
 	finalRelayer *cluster.Process
-	// hasCurrentBinaries is set once no process runs release 0.2.0, which has no sequences of single keys and no
-	// wallet socket.
+	// hasCurrentBinaries is set once no process runs release 0.2.0, which has no sequences of single keys, no
+	// payment IDs and no wallet socket.
 	hasCurrentBinaries atomic.Bool
 	hasDrainEnded      bool
 }
@@ -137,6 +137,7 @@ func (r *run) runPhases(ctx context.Context) error {
 		observers.repeatTask(pollInterval, l.followDeposits)
 		uploaders.repeatTask(l.BlockInterval/4, (&uploader{source: l}).uploadMessages)
 		clients.repeatTask(requestInterval, func(context.Context) { l.startRequest(clients) })
+		clients.repeatTask(paymentInterval, func(context.Context) { l.startPayment(clients) })
 		clients.repeatTask(walletInterval, func(context.Context) { l.startWallet(wallets) })
 		clients.repeatTask(l.BlockInterval/8, func(context.Context) { l.startSequencedRun(clients) })
 	}

@@ -42,6 +42,8 @@ func (l *ledger) buildSequencedRun(key wire.Key) (request submitRequest) {
 			l.shortenValidity(&d)
 		case 2:
 			d.TimeoutHeight = l.drawShortTimeout()
+		case 3, 4, 5:
+			l.addPaymentID(&d)
 		}
 		request.addTransaction(l.signDraft(d))
 	}

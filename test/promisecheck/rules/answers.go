@@ -30,10 +30,21 @@ func (l *ledger) checkSubmissions() {
 		}
 		for index, id := range submission.IDs {
 			result := submission.Results[index]
-			isDecidable := result.Rejection.Code != "expired" || l.coversHeight(getLastValidHeight(l.Transactions[id]))
-			l.assertIf(isDecidable, SubmitResultMatches, l.isExpectedResult(result, id, submission.End),
+			l.assertIf(l.coversResult(result, id), SubmitResultMatches, l.isExpectedResult(result, id, submission.End),
 				"endpoint %d answered %+v to %v: %+v", submission.Endpoint, result, id, l.Transactions[id])
 		}
+	}
+}
+
+// coversResult reports whether the history has the blocks that a rejection is about.
+func (l *ledger) coversResult(result record.SubmitResult, id wire.Hash) bool {
+	switch result.Rejection.Code {
+	case "expired":
+		return l.coversHeight(getLastValidHeight(l.Transactions[id]))
+	case "payment_id_used":
+		return l.coversDrain()
+	default:
+		return true
 	}
 }
 
@@ -59,8 +70,14 @@ func (l *ledger) isExpectedResult(result record.SubmitResult, id wire.Hash, answ
 		return true
 	case "wrong_sequence":
 		return transaction.HasSequence && !transaction.IsAlwaysValid
+	case "payment_id_used":
+		// As with wrong_sequence, a ledger does not recognize the resubmission of an executed transaction that has a sequence.
+		return (l.hasLostPaymentID(id) || transaction.HasSequence) && l.wasUsedBefore(transaction, answerTime)
+	case "payment_id_pending":
+		return l.signedPaymentCounts[transaction.GetPaymentKey()] > 1
 	case "upgrade_pending":
-		return l.StartsAtVersion2 && !transaction.IsAlwaysValid && (transaction.HasSequence || transaction.Kind == wire.KindGovernance)
+		return l.StartsAtVersion2 && !transaction.IsAlwaysValid &&
+			(transaction.HasSequence || transaction.HasPaymentID() || transaction.Kind == wire.KindGovernance)
 	default:
 		if transaction.Kind == wire.KindGovernance && code == "invalid_field" {
 			return result.Rejection.Field != ""
@@ -92,10 +109,18 @@ func (l *ledger) checkLookups() {
 func (l *ledger) checkFinalStates() {
 	coversDrain := l.coversDrain()
 	for id, state := range l.FinalStates {
-		executed, expected := l.executions[id], "executed"
+		subjectID := id
+		if l.hasLostPaymentID(id) { // The signed bytes name the payment, whichever transaction made it.
+			subjectID = l.paymentWinners[l.Transactions[id].GetPaymentKey()]
+		}
+		executed, expected := l.executions[subjectID], "executed"
 		switch {
 		case executed.height == 0:
 			expected = "not_included"
+		case l.Transactions[subjectID].Kind == wire.KindCancelPayment:
+			expected = "cancelled"
+		case !isSamePayment(l.Transactions[id], l.Transactions[subjectID]):
+			expected = "conflict"
 		case executed.packet != nil && executed.packet.refunded:
 			expected = "refunded"
 		case executed.packet != nil:
@@ -103,6 +128,13 @@ func (l *ledger) checkFinalStates() {
 		}
 		l.assertIf(coversDrain, StatusMatches, state == expected, "status of %v is %s, expected %s", id, state, expected)
 	}
+}
+
+// isSamePayment ignores the fees, the timeouts and the validities.
+func isSamePayment(first, second *record.Transaction) bool {
+	payment := first.Payment
+	payment.Fee = second.Fee
+	return first.Kind == second.Kind && first.ChannelID == second.ChannelID && payment == second.Payment
 }
 
 func (l *ledger) checkDeposits() {

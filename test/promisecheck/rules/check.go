@@ -20,8 +20,11 @@ type ledger struct {
 	lastBatches map[uint64]*batch
 	// nextOrderedIndex is the batch of the ordered stream that the counterparty must receive next.
 	nextOrderedIndex uint64
-	// activationHeight is the first block of version 3 after an upgrade, or 0.
+	// activationHeight is the first block of version 4 after an upgrade, or 0.
 	activationHeight uint64
+	// paymentWinners has the first transaction that used each key, and signedPaymentCounts how many were signed with it.
+	paymentWinners      map[wire.PaymentKey]wire.Hash
+	signedPaymentCounts map[wire.PaymentKey]int
 	// changes has, by height, the expected balance changes of each address that a statement is about.
 	changes map[wire.Address]map[uint64][]balanceChange
 }
@@ -41,6 +44,7 @@ func CheckRecord(run *record.Record) *Report {
 	for _, runPass := range []func(*ledger){
 		(*ledger).checkGovernance, (*ledger).checkExecutions, (*ledger).checkDeliveries, (*ledger).checkSettlements, (*ledger).checkOutcomes,
 		(*ledger).checkChannels, (*ledger).checkFunds, (*ledger).checkBacking, (*ledger).checkProofs, (*ledger).checkStatements,
+		(*ledger).checkPayments, (*ledger).checkSettlementPayments, (*ledger).checkVerifiedRoots,
 		(*ledger).checkSequences, (*ledger).checkSubmissions, (*ledger).checkLookups, (*ledger).checkRelayUploads,
 		(*ledger).checkDeposits, (*ledger).checkFinalStates,
 		(*ledger).checkHistory, (*ledger).checkRestarts, (*ledger).checkIncidents,
@@ -94,5 +98,8 @@ func newLedger(run *record.Record, index int, report *Report) *ledger {
 		batches:     map[wire.BatchID]*batch{},
 		lastBatches: map[uint64]*batch{},
 		changes:     map[wire.Address]map[uint64][]balanceChange{},
+
+		paymentWinners:      map[wire.PaymentKey]wire.Hash{},
+		signedPaymentCounts: map[wire.PaymentKey]int{},
 	}
 }

@@ -5,7 +5,8 @@ import (
 	"github.com/proofrelay/proofrelay/test/promisecheck/wire"
 )
 
-func (l *ledger) isVersion3(height uint64) bool {
+// isUpgraded reports whether the block at height has version 4, and not version 2.
+func (l *ledger) isUpgraded(height uint64) bool {
 	return !l.StartsAtVersion2 || l.activationHeight != 0 && height >= l.activationHeight
 }
 
@@ -32,7 +33,7 @@ func (l *ledger) checkGovernance() {
 
 func (l *ledger) checkProposal(height uint64, transaction *record.Transaction, expectedSequence uint64) {
 	proposal := transaction.Proposal
-	isUnexpired := height <= proposal.ValidUntilHeight || !l.isVersion3(height)
+	isUnexpired := height <= proposal.ValidUntilHeight || !l.isUpgraded(height)
 	l.assert(ProposalIsValid, proposal.Sequence == expectedSequence && isUnexpired && 3*transaction.ApprovalCount > 2*len(l.Validators),
 		"height %d executed %+v with %d approvals at governance sequence %d", height, proposal, transaction.ApprovalCount, expectedSequence)
 	if proposal.Action == wire.ActionUpgrade {

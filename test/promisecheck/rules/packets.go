@@ -92,7 +92,7 @@ func (l *ledger) checkSettlement(height uint64, settlement wire.Settlement, sent
 	isEmpty := !hasSetBit(settlement.Acknowledged, settlement.Refunded)
 	hasReceipt := sent.deliveryHeight != 0 && sent.deliveryHeight <= settlement.ProofHeight
 	hasCredit := slices.ContainsFunc(sent.states, func(state packet) bool { return state.creditHeight != 0 })
-	marksDeclined := l.isVersion3(height) && hasReceipt && !hasCredit && !sent.hasProvenReceipt && sent.hasUnsettledPacket()
+	marksDeclined := l.isUpgraded(height) && hasReceipt && !hasCredit && !sent.hasProvenReceipt && sent.hasUnsettledPacket()
 	l.assert(RelayHasEffect, !sent.hasEmptySettlement && (!isEmpty || marksDeclined || sent.Ordered && hasReceipt),
 		"height %d has a settlement of batch %v that changes nothing", height, sent.BatchID)
 	sent.hasEmptySettlement = isEmpty && !marksDeclined

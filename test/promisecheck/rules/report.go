@@ -73,6 +73,11 @@ const (
 	caseResubmitted         runCase = "executed transactions that were submitted more than once"
 	caseResubmittedSequence runCase = "executed sequenced transactions that were submitted more than once"
 	caseContestedSequence   runCase = "transactions whose sequence another one used"
+	caseIdentifiedPayment   runCase = "executed payments with an ID"
+	caseCancel              runCase = "executed cancels"
+	caseLostPaymentID       runCase = "transactions whose payment ID another one used"
+	caseUsedAttestation     runCase = "payment IDs attested as used"
+	caseUnusedAttestation   runCase = "payment IDs attested as unused"
 	caseSetChange           runCase = "changes of a validator set"
 	caseNonInclusion        runCase = "signed non-inclusion statements"
 	caseDepositSend         runCase = "sends to the deposit address from another account"
@@ -93,6 +98,7 @@ const (
 var requiredCases = []runCase{
 	caseSaved, caseAcknowledged, caseRefunded, caseReturned, caseOrderedCredit, caseOrderedRefund,
 	caseResubmitted, caseResubmittedSequence, caseContestedSequence, caseSetChange, caseNonInclusion, caseDepositSend, caseSelfSend,
+	caseIdentifiedPayment, caseCancel, caseLostPaymentID, caseUsedAttestation, caseUnusedAttestation,
 	caseGenuineUpload, caseInvalidProof, caseFault, caseReplacedDisk,
 	caseSharedBatch, caseClosed, caseDeleted, casePushedCredit, caseRefundProof, caseStatementRow, caseGatewayRestart,
 }

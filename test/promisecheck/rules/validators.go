@@ -84,3 +84,19 @@ func (l *ledger) checkIncidents() {
 		l.assert(rule, len(details) == 0, "%d incidents, starting with %v", len(details), details[:min(len(details), maxExamplesPerRule)])
 	}
 }
+
+// checkVerifiedRoots requires that roots_verified lists only the counterparty's roots, among them each new latest one.
+func (l *ledger) checkVerifiedRoots() {
+	var clientHeight uint64
+	for _, block := range l.Blocks {
+		for _, root := range block.VerifiedRoots {
+			isInHistory := root.Height >= 1 && root.Height <= uint64(len(l.counterparty.Blocks))
+			l.assert(RootsAreGenuine, isInHistory && l.counterparty.Blocks[root.Height-1].ProtocolRoot == root.ProtocolRoot,
+				"height %d verified %+v, which is not in the counterparty's history", block.Height, root)
+			clientHeight = max(clientHeight, root.Height)
+		}
+		l.assert(RootsAreGenuine, clientHeight == block.ClientHeight || !l.isUpgraded(block.Height),
+			"height %d has light client height %d, but the highest verified root is %d", block.Height, block.ClientHeight, clientHeight)
+		clientHeight = block.ClientHeight
+	}
+}

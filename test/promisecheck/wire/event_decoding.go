@@ -51,6 +51,18 @@ func (b *Block) addEvent(event Event) error {
 			fee := ValidatorFee{Receiver: r.readAddress(), Denom: r.readString(), Amount: r.readAmount()}
 			b.ValidatorFees = append(b.ValidatorFees, fee)
 		}
+	case EventPaymentsRecorded:
+		for range r.readLength() {
+			b.Payments = append(b.Payments, r.readRecordedPayment())
+		}
+	case EventSettlementsPaid:
+		for range r.readLength() {
+			b.SettlementPayments = append(b.SettlementPayments, r.readSettlementPayment())
+		}
+	case EventRootsVerified:
+		for range r.readLength() {
+			b.VerifiedRoots = append(b.VerifiedRoots, VerifiedRoot{Height: r.readUint(), ProtocolRoot: r.readHash()})
+		}
 	case EventSummary:
 		b.readSummary(r)
 	default: // Sends are checked against the signed transactions, and pruning by its final effect.
@@ -86,6 +98,18 @@ func (r *reader) readRelay() Relay {
 
 func (r *reader) readSettlement() Settlement {
 	return Settlement{Relay: r.readRelay(), Acknowledged: r.readBytes(), Refunded: r.readBytes()}
+}
+
+func (r *reader) readSettlementPayment() SettlementPayment {
+	payment := SettlementPayment{Batch: r.readBatchID(), IsRefund: r.readBool()}
+	if payment.IsRefund {
+		payment.PacketIndex = r.readUint()
+	}
+	payment.Account = r.readAddress()
+	payment.Denom = r.readString()
+	payment.Amount = r.readAmount()
+	payment.Fee = r.readAmount()
+	return payment
 }
 
 func (r *reader) readInclusion() Inclusion {

@@ -11,6 +11,10 @@ const (
 	EventSummary
 	EventChannelsChanged
 	EventValidatorFees
+	EventDenomListed
+	EventPaymentsRecorded
+	EventSettlementsPaid
+	EventRootsVerified
 )
 
 // The kinds of channel changes.
@@ -110,6 +114,22 @@ type Settlement struct {
 	Acknowledged, Refunded Bitmap
 }
 
+// SettlementPayment is an entry of a settlements_paid event: the refund of a packet, or else a relayer's income.
+type SettlementPayment struct {
+	Batch       BatchID
+	IsRefund    bool
+	PacketIndex uint64
+	Account     Address
+	Denom       string
+	Amount, Fee Amount
+}
+
+// VerifiedRoot is an entry of a roots_verified event.
+type VerifiedRoot struct {
+	Height       uint64
+	ProtocolRoot Hash
+}
+
 // Supply is a ledger's own account of one denom.
 type Supply struct{ Total, Escrowed, HeldFees Amount }
 
@@ -122,6 +142,9 @@ type Block struct {
 	Settlements        []Settlement
 	ChannelChanges     []ChannelChange
 	ValidatorFees      []ValidatorFee
+	Payments           []RecordedPayment
+	SettlementPayments []SettlementPayment
+	VerifiedRoots      []VerifiedRoot
 	ClientHeight       uint64
 	ClientFrozen       bool
 	GovernanceSequence uint64

@@ -18,7 +18,7 @@ const ActivationDelay = 2
 
 const (
 	expiryFlag    = 0x80
-	latestVersion = 3
+	latestVersion = 4
 )
 
 // Proposal is what validators approve.

@@ -22,11 +22,11 @@ const (
 
 // Header is what the checker uses of a verified header.
 type Header struct {
-	Height                   uint64
-	Time                     time.Time
-	Hash, ParentHash         Hash
-	BalancesRoot, EventsRoot Hash
-	EntriesRoot              Hash
+	Height                    uint64
+	Time                      time.Time
+	Hash, ParentHash          Hash
+	BalancesRoot, EventsRoot  Hash
+	EntriesRoot, ProtocolRoot Hash
 	// NextPower is each validator's power in next_validators, or 0 if the set does not change.
 	NextPower uint64
 }
@@ -36,7 +36,7 @@ const (
 	chainIDPrefixBytes = 6
 )
 
-// Ledger is what a client trusts: a ledger that started at version 2 or 3, whose validators have fixed keys and equal power.
+// Ledger is what a client trusts: a ledger that started at version 2 or later, whose validators have fixed keys and equal power.
 type Ledger struct {
 	NetworkID  Hash
 	ID         string
@@ -83,7 +83,7 @@ func (l Ledger) VerifyHeader(encoded []byte) (Header, error) {
 func (r *reader) readTrailer(header *Header, expectedNetworkID Hash) Hash {
 	start := r.rest
 	tag := r.readUint8()
-	r.readHash() // protocol_root
+	header.ProtocolRoot = r.readHash()
 	header.BalancesRoot = r.readHash()
 	header.EventsRoot = r.readHash()
 	networkID := r.readHash()

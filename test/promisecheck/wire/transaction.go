@@ -9,11 +9,12 @@ import (
 
 // The kinds of transactions that the checker signs.
 const (
-	KindTransfer     = 1
-	KindSend         = 2
-	KindOpenChannel  = 3
-	KindGovernance   = 4
-	KindCloseChannel = 5
+	KindTransfer      = 1
+	KindSend          = 2
+	KindOpenChannel   = 3
+	KindGovernance    = 4
+	KindCloseChannel  = 5
+	KindCancelPayment = 6
 )
 
 // Payment is the common part of a transfer, a send and a packet.
@@ -28,7 +29,7 @@ func (r *reader) readPayment() Payment {
 	return Payment{Receiver: r.readAddress(), Denom: r.readString(), Amount: r.readAmount(), Fee: r.readAmount(), Memo: r.readString()}
 }
 
-// Transaction has the fields of all kinds. Of Payment, OpenChannel and CloseChannel use only Denom and Fee.
+// Transaction has the fields of all kinds. Of Payment, OpenChannel, CloseChannel and CancelPayment use only Denom and Fee.
 type Transaction struct {
 	NetworkID        Hash
 	LedgerID         string
@@ -36,6 +37,7 @@ type Transaction struct {
 	// Sequence and ValidFromHeight are encoded only with HasSequence.
 	HasSequence               bool
 	Sequence, ValidFromHeight uint64
+	PaymentID                 PaymentID
 	Kind                      uint8
 	Payment
 	ChannelID, TimeoutHeight uint64
@@ -43,6 +45,9 @@ type Transaction struct {
 	// ApprovedProposal is the result of Ledger.ApproveProposal.
 	ApprovedProposal []byte
 }
+
+// HasPaymentID reports whether the transaction has the form "PRT4".
+func (t Transaction) HasPaymentID() bool { return t.PaymentID != PaymentID{} }
 
 // Sign draws a nonce and returns the transaction's ID and encoding.
 func (t Transaction) Sign(key Key) (Hash, []byte) {
@@ -55,6 +60,10 @@ func (t Transaction) Sign(key Key) (Hash, []byte) {
 		sequence = binary.AppendUvarint(binary.AppendUvarint(nil, t.Sequence), t.ValidFromHeight)
 	}
 	signed := slices.Concat(appendString([]byte(tag), t.LedgerID), key.Public, t.NetworkID[:], sequence, nonce[:])
+	if t.HasPaymentID() {
+		signed = slices.Concat(appendString([]byte("PRT4"), t.LedgerID), []byte{0}, key.Public, t.NetworkID[:],
+			[]byte{encodeBool(t.HasSequence)}, sequence, t.PaymentID[:], nonce[:])
+	}
 	signed = t.appendOperation(binary.AppendUvarint(signed, t.ValidUntilHeight))
 	return ComputeHash(signed), append(signed, ed25519.Sign(key.Private, signed)...)
 }
@@ -67,10 +76,11 @@ func (t Transaction) appendOperation(buffer []byte) []byte {
 	}
 	if t.Kind == KindOpenChannel {
 		buffer = append(buffer, encodeBool(t.Ordered), encodeBool(t.Shared))
-		return appendString(appendString(buffer, t.Denom), string(t.Fee))
 	}
 	if t.Kind == KindCloseChannel {
 		buffer = binary.AppendUvarint(buffer, t.ChannelID)
+	}
+	if t.Kind != KindTransfer && t.Kind != KindSend {
 		return appendString(appendString(buffer, t.Denom), string(t.Fee))
 	}
 	buffer = append(buffer, t.Receiver[:]...)
