@@ -36,6 +36,9 @@ type cluster struct {
 	// operator injects faults, submits governance operations and audits. No fault affects it.
 	operator          *virtual.Process
 	orderedChannelIDs [2]uint64
+	liars             map[string]*liar
+	// executions has the payers' transactions of each ledger, once the checks have read them.
+	executions [2][]*execution
 
 	// snapshotMutex admits one caller of synctest.Wait.
 	snapshotMutex sync.Mutex
@@ -46,7 +49,10 @@ type cluster struct {
 func newCluster(drawn *plan, directory string) *cluster {
 	c := &cluster{
 		plan: drawn, recorder: newRecorder(), directory: directory,
-		network: virtual.NewNetwork(drawn.seed, drawn.getDelay), servers: make(map[string]*server),
+		network: virtual.NewNetwork(drawn.seed, drawn.getDelay), servers: make(map[string]*server), liars: make(map[string]*liar),
+	}
+	for _, name := range drawn.liarNames {
+		c.liars[name] = &liar{cluster: c, firstAnswers: make(map[string][]byte)}
 	}
 	options := devnet.NewOptions(filepath.Join(directory, "devnet"))
 	options.GenesisTime = c.recorder.genesisTime
@@ -60,6 +66,7 @@ func newCluster(drawn *plan, directory string) *cluster {
 		ledger.ValidatorCount = drawn.validatorCounts[ledgerIndex]
 		ledger.Hosts = c.addServers(ledger.ValidatorCount, func(index int) string { return getValidatorName(ledgerIndex, index) })
 		balances := slices.Repeat([]protocol.Amount{protocol.NewAmount(initialBalance)}, len(ledger.Denoms))
+		ledger.Accounts = append(ledger.Accounts, genesis.Account{Address: c.plan.deriveKey(accountName).Address(), Balances: balances})
 		for _, funded := range drawn.customers {
 			if funded.kind != bulkSender {
 				ledger.Accounts = append(ledger.Accounts, genesis.Account{Address: c.plan.deriveKey(funded.name).Address(), Balances: balances})
@@ -82,7 +89,7 @@ func newCluster(drawn *plan, directory string) *cluster {
 func (c *cluster) addServers(count int, getName func(index int) string) (addresses []string) {
 	for index := range count {
 		host := c.network.AddHost(getName(index), index%siteCount)
-		c.servers[host.Name] = &server{cluster: c, host: host}
+		c.servers[host.Name] = &server{cluster: c, host: host, index: index}
 		addresses = append(addresses, host.Address.String())
 	}
 	return addresses
@@ -116,6 +123,9 @@ func (c *cluster) executePlan() {
 		process := c.network.AddHost(planned.name, customerSite).NewProcess()
 		group.Go(func() { process.Run(func() { c.runCustomer(ctx, planned) }) })
 	}
+	for _, planned := range c.plan.accounts {
+		group.Go(func() { c.runAccount(planned) })
+	}
 	group.Wait()
 	c.checkRecord()
 }
@@ -124,9 +134,10 @@ func (c *cluster) createDisk() string { return mustSucceed(os.MkdirTemp(c.direct
 
 func (c *cluster) sleepUntil(offset time.Duration) { time.Sleep(offset - c.recorder.getOffset()) }
 
-// openValidatorClient returns a client that uses no gateway.
-func (c *cluster) openValidatorClient(options ...client.Option) *client.Client {
+func (c *cluster) openClient(usesGateways bool, options ...client.Option) *client.Client {
 	network := *c.networkFile
-	network.Gateways = nil
+	if !usesGateways {
+		network.Gateways = nil
+	}
 	return mustSucceed(client.New(&network, options...))
 }

@@ -122,11 +122,8 @@ func (c *cluster) runCustomer(ctx context.Context, planned customer) {
 	c.sleepUntil(planned.startOffset)
 	s := &session{customer: planned, cluster: c}
 	c.recorder.addSession(s)
-	options := []client.Option{client.WithRequestObserver(s.recordRequest), client.WithDialer(s.dialServer)}
-	sdk := mustSucceed(client.New(c.networkFile, options...))
-	if s.kind == validatorWallet || s.kind == bulkSender {
-		sdk = c.openValidatorClient(options...)
-	}
+	usesGateways := s.kind != validatorWallet && s.kind != bulkSender
+	sdk := c.openClient(usesGateways, client.WithRequestObserver(s.recordRequest), client.WithDialer(s.dialServer))
 	defer sdk.Close()
 	s.source = sdk.Ledgers()[s.sourceIndex]
 	runSession := s.runWallet

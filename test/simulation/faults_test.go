@@ -63,7 +63,11 @@ func (p planner) drawFaults() {
 		startOffset := p.drawSlotPhase(earliest, ledgerIndex)
 		minDuration := drawElement(p, 100*time.Millisecond, 2*time.Second, 8*time.Second, 20*time.Second)
 		endOffset := p.drawSlotPhase(startOffset+minDuration, ledgerIndex)
-		drawn := p.drawFaultTarget(p.drawValidatorOrder(ledgerIndex, startOffset, endOffset))
+		validators := p.drawValidatorOrder(ledgerIndex, startOffset, endOffset)
+		drawn := p.drawFaultTarget(validators)
+		if p.prunesEverywhere() {
+			drawn = p.adaptToPruning(drawn, validators[0], startOffset)
+		}
 		drawn.ledgerIndex = ledgerIndex
 		drawn.offset = startOffset
 		drawn.duration = endOffset - startOffset
@@ -75,6 +79,18 @@ func (p planner) drawFaults() {
 		p.faults = append(p.faults, drawn)
 		earliest = drawn.recoveryOffset
 	}
+}
+
+// adaptToPruning wipes validatorName in half of the faults after which only a snapshot can restore it. Gateway 0 keeps
+// its disk, and it never lies, so that one archive remains.
+func (p planner) adaptToPruning(drawn fault, validatorName string, offset time.Duration) fault {
+	switch {
+	case offset > historyRetention+2*blockIntervals[1] && p.IntN(2) == 0:
+		return fault{kind: drawElement(p, faultEmptyDisk, faultEmptyDisk, faultOldDisk), serverNames: []string{validatorName}}
+	case drawn.serverNames[0] == getGatewayName(0) && (drawn.kind == faultEmptyDisk || drawn.kind == faultOldDisk):
+		drawn.kind = faultCrash
+	}
+	return drawn
 }
 
 // getRepairOffset returns the end of the fault, or of the TCP retransmission timeout that has grown during it.

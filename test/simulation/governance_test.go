@@ -27,7 +27,7 @@ func (c *cluster) operateLedger(ctx context.Context, ledgerIndex int, offset tim
 	c.sleepUntil(offset)
 	c.governanceMutexes[ledgerIndex].Lock()
 	defer c.governanceMutexes[ledgerIndex].Unlock()
-	sdk := c.openValidatorClient()
+	sdk := c.openClient(false)
 	defer sdk.Close()
 	c.recorder.recordEvent("%s begins: %s", ledgerIDs[ledgerIndex], description)
 	if err := retryWhileUnavailable(ctx, func() error { return operation(sdk.Ledgers()[ledgerIndex]) }); err != nil {

@@ -43,7 +43,7 @@ func TestSeeds(t *testing.T) {
 	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			runSeedProcess(t, executable, seed)
+			checkSeed(t, executable, seed)
 		})
 	}
 }
@@ -70,26 +70,37 @@ func getSimulationExecutable(t *testing.T) string {
 	if virtual.IsAvailable {
 		return mustSucceed(os.Executable())
 	}
-	path := filepath.Join(t.TempDir(), "simulation.test")
-	output, err := exec.CommandContext(t.Context(), "go", "run", "./build", path).CombinedOutput()
+	path := buildExecutable(t)
+	output, err := exec.CommandContext(t.Context(), path, "-test.run=^TestOverlay").CombinedOutput()
 	require.NoError(t, err, "%s", output)
-	output, err = exec.CommandContext(t.Context(), path, "-test.run=^TestOverlay").CombinedOutput()
+	return path
+}
+
+// buildExecutable takes the optional arguments of command build.
+func buildExecutable(t *testing.T, defect ...string) string {
+	path := filepath.Join(t.TempDir(), "simulation.test")
+	output, err := exec.CommandContext(t.Context(), "go", append([]string{"run", "./build", path}, defect...)...).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return path
 }
 
 // runSeedProcess gives each seed an operating system process, because the goroutines of a killed virtual process never end.
-func runSeedProcess(t *testing.T, executable string, seed uint64) {
-	var report, logs bytes.Buffer
+func runSeedProcess(t *testing.T, executable string, seed uint64) (report, logs []byte, err error) {
+	var stderr bytes.Buffer
 	command := exec.CommandContext(t.Context(), executable, "-test.run=^TestSeeds$", "-test.timeout=20m")
 	// One thread needs the least CPU time. GOGC keeps the virtual processes from tuning their shared garbage collector.
 	command.Env = append(command.Environ(), fmt.Sprintf("%s=%d", seedVariable, seed), "TMPDIR="+t.TempDir(),
 		"GOMAXPROCS=1", "GOGC="+cmp.Or(os.Getenv("GOGC"), "100"))
-	command.Stdout = &report
-	command.Stderr = &logs
-	err := command.Run()
+	command.Stderr = &stderr
+	report, err = command.Output()
 	require.NotNil(t, command.ProcessState, "%v", err)
-	t.Logf("%.0f s of CPU time\n%s", (command.ProcessState.UserTime() + command.ProcessState.SystemTime()).Seconds(), &report)
+	t.Logf("%.0f s of CPU time\n%s", (command.ProcessState.UserTime() + command.ProcessState.SystemTime()).Seconds(), report)
+	return report, stderr.Bytes(), err
+}
+
+// checkSeed keeps the report and the logs of a seed that fails.
+func checkSeed(t *testing.T, executable string, seed uint64) {
+	report, logs, err := runSeedProcess(t, executable, seed)
 	if err == nil {
 		return
 	}
@@ -99,8 +110,8 @@ func runSeedProcess(t *testing.T, executable string, seed uint64) {
 	}
 	pathPrefix := filepath.Join(directory, "seed-"+filepath.Base(t.Name()))
 	require.NoError(t, os.MkdirAll(directory, 0o755))
-	require.NoError(t, os.WriteFile(pathPrefix+".txt", report.Bytes(), 0o644))
-	require.NoError(t, os.WriteFile(pathPrefix+".log", logs.Bytes(), 0o644))
+	require.NoError(t, os.WriteFile(pathPrefix+".txt", report, 0o644))
+	require.NoError(t, os.WriteFile(pathPrefix+".log", logs, 0o644))
 	t.Errorf("seed %d failed (%v); the logs are in %s.log", seed, err, pathPrefix)
 }
 

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/proofrelay/proofrelay/internal/bench/misbehavior"
@@ -20,6 +21,8 @@ const (
 	loadEnd   = loadStart + 180*time.Second
 	// An instant within slotMargin of a slot's start races with its proposal or its votes.
 	slotMargin = 300 * time.Millisecond
+	// historyRetention outlasts every fault, so a gateway that keeps its disk misses no block.
+	historyRetention = 72 * time.Second
 )
 
 var (
@@ -40,6 +43,13 @@ type plan struct {
 	setChanges    []*setChange
 	faults        []fault
 	customers     []customer
+	// pruningCount validators of each ledger keep only historyRetention. If all do, the gateways are the archives.
+	pruningCount int
+	// liarNames is empty, or has a validator of each ledger and then a gateway.
+	liarNames []string
+	accounts  []*account
+	// paymentDelay postpones the payers on an upgraded network, so that they begin before it accepts payment IDs and end after that.
+	paymentDelay time.Duration
 }
 
 // setChange gives each validator of a ledger a new voting power, which is zero for one that leaves the set.
@@ -52,9 +62,20 @@ type setChange struct {
 }
 
 func (p *plan) String() string {
-	return fmt.Sprintf("seed %d: %d+%d validators, %s between sites, relayers use gateways: %t, faulty relayer: %s, %d faults, %d set changes, upgrade: %t",
+	return fmt.Sprintf("seed %d: %d+%d validators, %s between sites, relayers use gateways: %t, faulty relayer: %s, %d faults, %d set changes, upgrade: %t, "+
+		"pruning validators: %d, liars: %v",
 		p.seed, p.validatorCounts[0], p.validatorCounts[1], p.interSiteDelay, p.relayersUseGateways, p.relayerBehavior,
-		len(p.faults), len(p.setChanges), p.upgradeOffset > 0)
+		len(p.faults), len(p.setChanges), p.upgradeOffset > 0, p.pruningCount, p.liarNames)
+}
+
+func (p *plan) prunesEverywhere() bool { return p.pruningCount == slices.Max(p.validatorCounts[:]) }
+
+// getPaymentActivationOffset returns a time at which both ledgers accept payment IDs, even if faults delay the upgrade and its blocks.
+func (p *plan) getPaymentActivationOffset() time.Duration {
+	if p.upgradeOffset == 0 {
+		return 0
+	}
+	return p.faults[len(p.faults)-1].recoveryOffset + protocol.MaxValidity + 4*blockIntervals[1]
 }
 
 func (p *plan) deriveKey(name string) protocol.PrivateKey {
@@ -91,8 +112,20 @@ func drawPlan(seed uint64) *plan {
 			p.setChanges = append(p.setChanges, p.drawSetChange(ledgerIndex))
 		}
 	}
+	p.pruningCount = drawElement(p, 0, 2, slices.Max(p.validatorCounts[:]), slices.Max(p.validatorCounts[:]))
 	p.drawFaults()
 	p.drawCustomers()
+	if p.IntN(3) > 0 {
+		p.liarNames = []string{
+			getValidatorName(0, p.IntN(p.validatorCounts[0])), getValidatorName(1, p.IntN(p.validatorCounts[1])), getGatewayName(1 + p.IntN(gatewayCount-1)),
+		}
+	}
+	if p.upgradeOffset > 0 {
+		p.paymentDelay = p.upgradeOffset + protocol.MaxValidity - loadEnd + time.Minute
+	}
+	if p.upgradeOffset == 0 || p.IntN(3) == 0 {
+		p.accounts = []*account{p.drawAccount(0), p.drawAccount(1)}
+	}
 	return p.plan
 }
 

@@ -15,7 +15,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/validator/consensus"
 )
 
-// validatorProbe is a validator.Decorator that records admissions and proposals, and changes nothing.
+// validatorProbe is a validator.Decorator that records admissions and proposals. It changes only a liar's answers.
 type validatorProbe struct {
 	consensus.Application
 	server *server
@@ -47,6 +47,10 @@ func (p validatorProbe) FinalizeBlock(ctx context.Context, decision consensus.De
 }
 
 func (p validatorProbe) DecorateAPIHandler(handler http.Handler) http.Handler {
+	return p.server.cluster.wrapValidatorHandler(p.server, p.recordSubmissions(handler))
+}
+
+func (p validatorProbe) recordSubmissions(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if !strings.HasSuffix(request.URL.Path, proofrelayv1connect.LedgerServiceSubmitTransactionsProcedure) {
 			handler.ServeHTTP(writer, request)

@@ -20,6 +20,8 @@ const (
 	ruleSettlement       rule = "P1"
 	ruleOneOutcome       rule = "P2"
 	ruleProgress         rule = "P5"
+	ruleOncePerID        rule = "once-per-id"
+	ruleClaim            rule = "claim"
 	ruleAgreement        rule = "agreement"
 	ruleServerExit       rule = "server-exit"
 	ruleInclusion        rule = "inclusion"
@@ -33,8 +35,10 @@ const (
 func (c *cluster) checkRecord() {
 	ctx, cancel := context.WithTimeout(context.Background(), 2*settlementTimeout)
 	defer cancel()
-	sdk := c.openValidatorClient()
-	for _, check := range []func(context.Context, *client.Client) error{c.waitForSettlement, c.checkBalances, c.auditHistory} {
+	sdk := c.openClient(c.plan.prunesEverywhere())
+	for _, check := range []func(context.Context, *client.Client) error{
+		c.waitForSettlement, c.waitForPayments, c.checkBalances, c.checkPayments, c.auditHistory,
+	} {
 		if err := retryWhileUnavailable(ctx, func() error { return check(ctx, sdk) }); err != nil {
 			c.recorder.reportViolation(ruleProgress, "the final state is unreadable: %v", err)
 			return
@@ -169,9 +173,10 @@ func (c *cluster) auditHistory(ctx context.Context, sdk *client.Client) error {
 	}
 	for sourceIndex, ledger := range report.Ledgers {
 		saved := slices.DeleteFunc(c.listTransfers(sourceIndex), func(t *transfer) bool { return t.status.Included.Height == 0 })
-		if report.HistoryPruned || ledger.SentPackets != len(saved) || ledger.PendingPackets > 0 {
+		payments := slices.DeleteFunc(slices.Clone(c.executions[sourceIndex]), func(e *execution) bool { return e.Operation.Kind() != protocol.OperationTransfer })
+		if report.HistoryPruned || ledger.SentPackets != len(saved)+len(payments) || ledger.PendingPackets > 0 {
 			c.recorder.reportViolation(ruleSettlement, "the audit of %s from height %d has %d sent and %d pending packets, expected %d and 0",
-				ledger.LedgerID, ledger.FirstHeight, ledger.SentPackets, ledger.PendingPackets, len(saved))
+				ledger.LedgerID, ledger.FirstHeight, ledger.SentPackets, ledger.PendingPackets, len(saved)+len(payments))
 		}
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
@@ -51,6 +52,8 @@ type block struct {
 type recorder struct {
 	genesisTime time.Time
 	logger      *slog.Logger
+	// snapshotCount is the number of snapshots that validators have restored.
+	snapshotCount atomic.Int32
 
 	mutex      sync.Mutex
 	events     []event
@@ -58,14 +61,23 @@ type recorder struct {
 	transfers  map[string]*transfer
 	blocks     map[blockKey]block
 	violations []violation
+	// signedPayments has the transactions of all payers.
+	signedPayments map[protocol.Hash]*protocol.Transaction
+	claims         map[claim]bool
 }
 
 func newRecorder() *recorder {
-	r := &recorder{genesisTime: time.Now(), transfers: make(map[string]*transfer), blocks: make(map[blockKey]block)}
+	r := &recorder{
+		genesisTime: time.Now(), transfers: make(map[string]*transfer), blocks: make(map[blockKey]block),
+		signedPayments: make(map[protocol.Hash]*protocol.Transaction), claims: make(map[claim]bool),
+	}
 	r.logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{
 		ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
 			if attribute.Key == slog.TimeKey {
 				return slog.String(slog.TimeKey, fmt.Sprintf("%.3f", r.getOffset().Seconds()))
+			}
+			if attribute.Key == slog.MessageKey && attribute.Value.String() == "restored snapshot" {
+				r.snapshotCount.Add(1)
 			}
 			return attribute
 		},

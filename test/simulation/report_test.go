@@ -43,6 +43,11 @@ func (r *recorder) writeReport(output io.Writer, executed *plan) (violationCount
 		}
 	}
 	fmt.Fprintf(output, "%s\n%d violations in %.0f s; transfers by state: %v\n", executed, len(r.violations), r.getOffset().Seconds(), stateCounts)
+	outcomeCounts := make(map[outcome]int)
+	for reported := range r.claims {
+		outcomeCounts[reported.outcome]++
+	}
+	fmt.Fprintf(output, "%d restored snapshots; %d signed payments with IDs; claims by outcome: %v\n", r.snapshotCount.Load(), len(r.signedPayments), outcomeCounts)
 	if len(r.violations) == 0 {
 		return 0
 	}

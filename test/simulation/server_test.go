@@ -26,6 +26,7 @@ type server struct {
 	*devnet.Process
 	cluster *cluster
 	host    *virtual.Host
+	index   int
 
 	process       *virtual.Process
 	dataDirectory string
@@ -52,6 +53,8 @@ func (s *server) runRole(ctx context.Context, logger *slog.Logger) error {
 	if s.Role == devnet.RoleValidator {
 		configuration := mustSucceed(config.LoadValidator(s.ConfigPath()))
 		configuration.DataDirectory = s.dataDirectory
+		configuration.AllowHistoryLoss = s.index < s.cluster.plan.pruningCount
+		configuration.HistoryRetention.Duration = historyRetention
 		return validator.Run(ctx, configuration, validator.Options{Logger: logger, Decorator: validatorProbe{server: s}})
 	}
 	network := mustSucceed(client.LoadNetwork(s.NetworkPath()))

@@ -1,9 +1,9 @@
 // Command build compiles the simulation into a self-contained test binary:
 //
-//	go run ./test/simulation/build OUTPUT
+//	go run ./test/simulation/build OUTPUT [FILE ORIGINAL REPLACEMENT]
 //
 // It compiles the product and its dependencies unmodified, against a temporary overlay of the standard library that
-// gives package virtual its hooks. journal/simulation.md has the alternatives.
+// gives package virtual its hooks. journal/simulation.md has the alternatives. The optional arguments add one defect to FILE.
 package main
 
 import (
@@ -20,15 +20,18 @@ import (
 const simulationPackage = "github.com/proofrelay/proofrelay/test/simulation"
 
 func main() {
-	if len(os.Args) != 2 {
-		log.Fatal("usage: go run ./test/simulation/build OUTPUT")
+	var defects []overlay.Edit
+	if len(os.Args) == 5 {
+		defects = []overlay.Edit{{Path: os.Args[2], Original: os.Args[3], Replacement: os.Args[4]}}
+	} else if len(os.Args) != 2 {
+		log.Fatal("usage: go run ./test/simulation/build OUTPUT [FILE ORIGINAL REPLACEMENT]")
 	}
-	if err := buildBinary(os.Args[1]); err != nil {
+	if err := buildBinary(os.Args[1], defects); err != nil {
 		log.Fatal(err)
 	}
 }
 
-func buildBinary(outputPath string) error {
+func buildBinary(outputPath string, defects []overlay.Edit) error {
 	listing, err := exec.Command("go", "list", "-f", "{{.Dir}}", "runtime", simulationPackage).Output()
 	if err != nil {
 		return fmt.Errorf("locate source directories: %w", err)
@@ -39,7 +42,7 @@ func buildBinary(outputPath string) error {
 		return err
 	}
 	defer os.RemoveAll(overlayDirectory)
-	overlayPath, err := overlay.Write(overlayDirectory, listEdits(filepath.Dir(runtimeDirectory), simulationDirectory)...)
+	overlayPath, err := overlay.Write(overlayDirectory, append(listEdits(filepath.Dir(runtimeDirectory), simulationDirectory), defects...)...)
 	if err != nil {
 		return err
 	}
