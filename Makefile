@@ -70,9 +70,9 @@ test-alerts:
 test-dist: dist
 	scripts/test-release.sh '$(VERSION)'
 
-# Shows that the promise checker fails on deliberately broken validators.
+# Shows that the promise checker and the simulation fail on deliberately broken builds.
 test-broken-builds:
-	go test -timeout 40m ./test/promisecheck -run BrokenBuilds -parallel $(JOB_COUNT) -broken-builds
+	go test -timeout 40m -p 1 ./test/promisecheck ./test/simulation -run BrokenBuilds -parallel $(JOB_COUNT) -broken-builds
 
 # Prints whether each known issue of the README still shows. Needs Linux, jq and curl.
 test-known-bugs:

@@ -26,7 +26,8 @@ import (
 const seedVariable = "PROOFRELAY_SIMULATION_SEED"
 
 var (
-	seedRanges      = flag.String("seeds", "1-4", "comma-separated seeds, or inclusive ranges such as 1-1000")
+	// The default seeds cover liars, each extent of pruning, and an upgrade. That one has no payers, which would double its duration.
+	seedRanges      = flag.String("seeds", "1,2,6,40", "comma-separated seeds, or inclusive ranges such as 1-1000")
 	outputDirectory = flag.String("output-directory", "", "directory for the report and the logs of each failed seed (default: a new temporary one)")
 )
 

@@ -93,11 +93,13 @@ func (p *plan) getPayerDeadline(startOffset time.Duration) time.Duration {
 }
 
 // isMissingHistory reports whether err says that old blocks are missing, and the payer may indeed have reached no archive.
+// That never excuses the last run of a payout.
 func (p *payer) isMissingHistory(err error) bool {
 	drawn := p.cluster.plan
 	isMissing := errors.Is(err, client.ErrPaymentUnproven) || client.IsHistoryMissing(err)
 	lacksArchive := drawn.prunesEverywhere() && !p.usesGateways
-	return isMissing && (lacksArchive || drawn.pruningCount > 0 && drawn.hasFault(p.startOffset, p.cluster.recorder.getOffset(), nil))
+	hasFault := p.startOffset < loadEnd && drawn.hasFault(p.startOffset, p.cluster.recorder.getOffset(), nil)
+	return isMissing && (lacksArchive || drawn.pruningCount > 0 && hasFault)
 }
 
 func (p *payer) formatReceiver(paid row) string {
@@ -174,7 +176,9 @@ func (p *payer) runPayout(ctx context.Context, run payoutRun, storePath string) 
 	}
 	rows := slices.Clone(run.rows)
 	if !run.usesRounds {
-		entries, err := opened.Pay(ctx, p.listWithdrawals(rows), func(entries []*payout.Entry, _ error) { p.recordEntries(rows, entries) })
+		entries, err := opened.Pay(ctx, p.listWithdrawals(rows), func(entries []*payout.Entry, _ error) {
+			_, _ = p.recordEntries(rows, entries) // The result has the same failures.
+		})
 		switch {
 		case err == nil:
 			if rows, err = p.recordEntries(rows, entries); err == nil && len(rows) > 0 {
@@ -215,7 +219,7 @@ func (p *payer) recordEntries(rows []row, entries []*payout.Entry) (open []row, 
 		case errors.Is(entry.Failure, payout.ErrReusedID):
 			p.recordClaim(claim{row: rows[index], outcome: outcomeConflict})
 		case entry.Failure != nil && !p.isMissingHistory(entry.Failure):
-			err = errors.Join(err, fmt.Errorf("%s: %v", entry.ID, entry.Failure.Error()))
+			err = errors.Join(err, fmt.Errorf("%s: %w", entry.ID, entry.Failure))
 		case entry.Failure == nil && !entry.State.IsFinal():
 			open = append(open, rows[index])
 		}
