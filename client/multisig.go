@@ -25,13 +25,15 @@ type MultisigOptions struct {
 	SequenceNumber *uint64
 	// ID is PaymentRequest.ID, for a *protocol.Transfer, a *protocol.Send or a *protocol.CancelPayment.
 	ID string
+	// ConfirmUnusual is PaymentRequest.ConfirmUnusual.
+	ConfirmUnusual bool
 }
 
 // BuildMultisigTransaction returns an unsigned transaction of a k-of-n account. Such an account pays the
 // minimum fee once per signature and once for an ID, so it first raises a lower fee of operation to that. A transfer must pass CheckTransfer.
 //
 // The remaining steps need no network: pass AppendSignedBytes of the result to each signer, who calls
-// protocol.DecodeUnsignedTransaction and SignPartial, and then call CombineSignatures.
+// protocol.DecodeUnsignedTransaction, CheckUnusualOffline and SignPartial, and then call CombineSignatures.
 func (l *Ledger) BuildMultisigTransaction(
 	ctx context.Context, account *protocol.MultisigAccount, operation protocol.Operation, options MultisigOptions,
 ) (*protocol.Transaction, error) {
@@ -57,7 +59,9 @@ func (l *Ledger) BuildMultisigTransaction(
 			return nil, err
 		}
 	}
-	fields := envelope{duration: options.Validity, sequence: options.SequenceNumber, paymentID: paymentID}
+	fields := envelope{
+		duration: options.Validity, sequence: options.SequenceNumber, paymentID: paymentID, multisig: account, confirmUnusual: options.ConfirmUnusual,
+	}
 	if options.Sequenced && fields.sequence == nil {
 		next, err := l.GetAccountSequence(ctx, account.Address())
 		if err != nil {
@@ -68,12 +72,7 @@ func (l *Ledger) BuildMultisigTransaction(
 	if fields.sequence != nil {
 		fields.duration = cmp.Or(options.Validity, DefaultSequencedValidity)
 	}
-	transaction, err := l.buildTransaction(ctx, operation, fields)
-	if err != nil {
-		return nil, err
-	}
-	transaction.Multisig = account
-	return transaction, nil
+	return l.buildTransaction(ctx, operation, fields)
 }
 
 func (l *Ledger) raiseFee(

@@ -32,6 +32,8 @@ type CancelRequest struct {
 	FeeDenom string
 	// Fee is paid only if the cancel uses the ID. Zero selects the result of GetPaymentFee.
 	Fee protocol.Amount
+	// ConfirmUnusual permits a Fee above 1,000 times the default, which is otherwise refused with ErrUnusual.
+	ConfirmUnusual bool
 }
 
 // PaymentResult is the state of one request of PayAll or RunRound.

@@ -34,7 +34,9 @@ func (l *Ledger) buildPaymentTransaction(
 	if err != nil {
 		return nil, err
 	}
-	return l.buildTransaction(ctx, operation, envelope{duration: request.Validity, sequence: request.Sequence, paymentID: id})
+	return l.buildTransaction(ctx, operation, envelope{
+		duration: request.Validity, sequence: request.Sequence, paymentID: id, confirmUnusual: request.ConfirmUnusual,
+	})
 }
 
 // BuildCancel returns the unsigned transaction of request, for Sign or SignWith.
@@ -51,7 +53,8 @@ func (l *Ledger) BuildCancel(ctx context.Context, request CancelRequest) (*proto
 	if err != nil {
 		return nil, err
 	}
-	return l.buildTransaction(ctx, &protocol.CancelPayment{FeeDenom: request.FeeDenom, Fee: fee}, envelope{paymentID: id})
+	cancel := &protocol.CancelPayment{FeeDenom: request.FeeDenom, Fee: fee}
+	return l.buildTransaction(ctx, cancel, envelope{paymentID: id, confirmUnusual: request.ConfirmUnusual})
 }
 
 // preparePaymentID returns zero for an empty identifier. For any other, it fails unless the ledger accepts payment IDs.
@@ -82,7 +85,15 @@ func (l *Ledger) BuildTransfer(ctx context.Context, request TransferRequest) (*p
 	if err := request.refuseID(); err != nil {
 		return nil, err
 	}
-	return l.buildTransfer(withCallStart(ctx), request)
+	ctx = withCallStart(ctx)
+	transfer, err := l.buildTransfer(ctx, request)
+	if err == nil {
+		err = l.checkOperation(ctx, &request.PaymentRequest, transfer)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return transfer, nil
 }
 
 func (l *Ledger) buildTransfer(ctx context.Context, request TransferRequest) (*protocol.Transfer, error) {
@@ -108,7 +119,15 @@ func (l *Ledger) BuildSend(ctx context.Context, request PaymentRequest) (*protoc
 	if err := request.refuseID(); err != nil {
 		return nil, err
 	}
-	return l.buildSend(ctx, request)
+	ctx = withCallStart(ctx)
+	send, err := l.buildSend(ctx, request)
+	if err == nil {
+		err = l.checkOperation(ctx, &request, send)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return send, nil
 }
 
 func (l *Ledger) buildSend(ctx context.Context, request PaymentRequest) (*protocol.Send, error) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto"
+	"slices"
 	"time"
 
 	"github.com/proofrelay/proofrelay/protocol"
@@ -38,6 +39,9 @@ type PaymentRequest struct {
 	// after every lower number, and at most one transaction executes per number. GetAccountSequence returns the
 	// next one. It needs protocol version 3.
 	Sequence *uint64
+	// ConfirmUnusual permits what is otherwise refused with ErrUnusual: the all-zero receiver, and a Fee above both
+	// Amount and 1,000 times the lowest fee that the transaction needs.
+	ConfirmUnusual bool
 }
 
 // envelope holds the fields of a transaction besides its operation.
@@ -46,6 +50,9 @@ type envelope struct {
 	duration  time.Duration
 	sequence  *uint64
 	paymentID protocol.PaymentID
+	multisig  *protocol.MultisigAccount
+	// confirmUnusual is PaymentRequest.ConfirmUnusual.
+	confirmUnusual bool
 }
 
 // TransferRequest describes a payment to the other ledger.
@@ -88,18 +95,18 @@ func (l *Ledger) SignSendWith(
 }
 
 // SignOperation signs any operation with a random nonce, for the protocol version of the verified tip. A zero
-// validity selects DefaultValidity.
+// validity selects DefaultValidity. An evident mistake fails with ErrUnusual unless options has ConfirmUnusual.
 func (l *Ledger) SignOperation(
-	ctx context.Context, key protocol.PrivateKey, operation protocol.Operation, validity time.Duration,
+	ctx context.Context, key protocol.PrivateKey, operation protocol.Operation, validity time.Duration, options ...SignOption,
 ) (protocol.SignedTransaction, error) {
-	return newKeySigner(key)(l.buildTransaction(ctx, operation, envelope{duration: validity}))
+	return newKeySigner(key)(l.buildTransaction(ctx, operation, envelope{duration: validity, confirmUnusual: slices.Contains(options, ConfirmUnusual)}))
 }
 
 // SignOperationWith is SignOperation for any Ed25519 signer.
 func (l *Ledger) SignOperationWith(
-	ctx context.Context, signer crypto.Signer, operation protocol.Operation, validity time.Duration,
+	ctx context.Context, signer crypto.Signer, operation protocol.Operation, validity time.Duration, options ...SignOption,
 ) (protocol.SignedTransaction, error) {
-	return newExternalSigner(signer)(l.buildTransaction(ctx, operation, envelope{duration: validity}))
+	return newExternalSigner(signer)(l.buildTransaction(ctx, operation, envelope{duration: validity, confirmUnusual: slices.Contains(options, ConfirmUnusual)}))
 }
 
 // signFunc takes both results of a function that builds a transaction.
@@ -162,6 +169,7 @@ func (l *Ledger) buildTransaction(
 	transaction := &protocol.Transaction{
 		NetworkID:        tip.header.Trailer.NetworkID,
 		LedgerID:         l.ID(),
+		Multisig:         fields.multisig,
 		PaymentID:        fields.paymentID,
 		Nonce:            protocol.GenerateNonce(),
 		ValidUntilHeight: tip.header.Height() + blockCount,
@@ -169,6 +177,11 @@ func (l *Ledger) buildTransaction(
 	}
 	if fields.sequence != nil {
 		transaction.Sequence = &protocol.AccountSequence{Number: *fields.sequence, ValidFromHeight: tip.header.Height()}
+	}
+	if !fields.confirmUnusual {
+		if err := l.checkUnusualAt(ctx, tip.value, transaction); err != nil {
+			return nil, err
+		}
 	}
 	return transaction, nil
 }

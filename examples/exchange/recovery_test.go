@@ -145,3 +145,9 @@ func TestReceiverOnTheWalletsLedgerStaysInvalid(t *testing.T) {
 	c.requests.WriteString(formatRequest("17", protocol.FormatAddress(c.Kestrel.ID(), withdrawalReceiver), "uusd"))
 	require.Equal(t, map[string]int{"invalid receiver": 1}, c.closeWithdrawals(c.openExchange(nil)))
 }
+
+func TestAllZeroReceiverIsInvalid(t *testing.T) {
+	c := startPayerTest(t)
+	c.requests.WriteString(formatRequest("17", protocol.FormatAddress(c.Osprey.ID(), protocol.Address{}), "uusd"))
+	require.Equal(t, map[string]int{"invalid receiver": 1}, c.closeWithdrawals(c.openExchange(nil)))
+}

@@ -16,12 +16,12 @@ type balanceReport struct {
 	Address  string          `json:"address"`
 	Height   uint64          `json:"height"`
 	Balances []protocol.Coin `json:"balances"`
-	denoms   denomTable
+	units    client.DisplayUnits
 }
 
 func (r balanceReport) writeText(output io.Writer) {
 	for _, coin := range r.Balances {
-		fmt.Fprintln(output, r.denoms.formatCoin(coin.Amount, coin.Denom))
+		fmt.Fprintln(output, r.units.FormatCoin(coin.Amount, coin.Denom))
 	}
 	if len(r.Balances) == 0 {
 		fmt.Fprintf(output, "%s holds nothing at height %d\n", r.Address, r.Height)
@@ -33,17 +33,17 @@ type balanceListReport struct {
 	Height   uint64          `json:"height"`
 	Totals   []protocol.Coin `json:"totals"`
 	Accounts []balanceReport `json:"accounts"`
-	denoms   denomTable
+	units    client.DisplayUnits
 }
 
 func (r *balanceListReport) writeText(output io.Writer) {
 	for _, account := range r.Accounts {
 		for _, coin := range account.Balances {
-			fmt.Fprintf(output, "%s  %s\n", account.Address, r.denoms.formatCoin(coin.Amount, coin.Denom))
+			fmt.Fprintf(output, "%s  %s\n", account.Address, r.units.FormatCoin(coin.Amount, coin.Denom))
 		}
 	}
 	fmt.Fprintf(output, "Total of %d addresses at height %d:\n", len(r.Accounts), r.Height)
-	balanceReport{Address: "each", Height: r.Height, Balances: r.Totals, denoms: r.denoms}.writeText(output)
+	balanceReport{Address: "each", Height: r.Height, Balances: r.Totals, units: r.units}.writeText(output)
 }
 
 func (r *balanceListReport) addToTotals(coins []protocol.Coin) {
@@ -103,26 +103,35 @@ func (a *application) showBalances(ctx context.Context, arguments []string, addr
 	if err != nil {
 		return err
 	}
-	if addressesPath == "" {
-		return a.printReport(selection.buildReport(addresses[0], balances[0]))
+	result := selection.buildListReport(balances[0].Height, addresses, balances)
+	// Only the unit of a voucher needs the other ledger.
+	isNative := func(name string) bool { return !protocol.IsVoucherDenom(name) }
+	if vouchers := slices.DeleteFunc(listCoinDenoms(result.Totals), isNative); len(vouchers) > 0 {
+		result.units = append(result.units, a.queryUnits(ctx, ledger, vouchers...)...)
 	}
-	return a.printReport(selection.buildListReport(balances[0].Height, addresses, balances))
+	if addressesPath != "" {
+		return a.printReport(result)
+	}
+	result.Accounts[0].units = result.units
+	return a.printReport(result.Accounts[0])
 }
 
 // denomSelection names the balances to show. Without names it selects all that are not zero.
 type denomSelection struct {
 	ledgerID string
-	denoms   denomTable
+	units    client.DisplayUnits
 	names    []string
 }
 
 func selectDenoms(ctx context.Context, ledger *client.Ledger, names []string) (selection denomSelection, err error) {
 	selection.ledgerID = ledger.ID()
-	if selection.denoms, err = queryDenoms(ctx, ledger); err != nil {
+	denoms, err := queryDenoms(ctx, ledger)
+	selection.units = client.SelectNativeUnits(denoms)
+	if err != nil {
 		return selection, err
 	}
 	for _, name := range names {
-		denom, err := selection.denoms.getDenom(ledger.ID(), normalizeName(name))
+		denom, err := denoms.getDenom(ledger.ID(), normalizeName(name))
 		if err != nil {
 			return selection, err
 		}
@@ -141,11 +150,11 @@ func (s denomSelection) buildReport(address protocol.Address, balances client.Ba
 	for _, name := range s.names {
 		coins = append(coins, protocol.Coin{Denom: name, Amount: balances.GetAmount(name)})
 	}
-	return balanceReport{Address: protocol.FormatAddress(s.ledgerID, address), Height: balances.Height, Balances: coins, denoms: s.denoms}
+	return balanceReport{Address: protocol.FormatAddress(s.ledgerID, address), Height: balances.Height, Balances: coins}
 }
 
 func (s denomSelection) buildListReport(height uint64, addresses []protocol.Address, balances []client.Balances) *balanceListReport {
-	result := &balanceListReport{Height: height, Totals: []protocol.Coin{}, denoms: s.denoms}
+	result := &balanceListReport{Height: height, Totals: []protocol.Coin{}, units: s.units}
 	for index, address := range addresses {
 		account := s.buildReport(address, balances[index])
 		result.Accounts = append(result.Accounts, account)

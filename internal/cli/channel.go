@@ -40,7 +40,7 @@ type channelsReport struct {
 	Channels []channelReport `json:"channels"`
 	// NextStart is the --start of the next page, if this one is full.
 	NextStart uint64 `json:"next_start,omitempty"`
-	denoms    denomTable
+	units     client.DisplayUnits
 }
 
 func (r channelsReport) writeText(output io.Writer) {
@@ -60,7 +60,7 @@ func (r channelsReport) writeText(output io.Writer) {
 			state = fmt.Sprintf("closed at %d", *channel.ClosedAt)
 		}
 		if coin := channel.Deposit; coin != nil {
-			deposit = escapeMultiline(r.denoms.formatCoin(coin.Amount, coin.Denom))
+			deposit = escapeMultiline(r.units.FormatCoin(coin.Amount, coin.Denom))
 		}
 		fmt.Fprintf(output, "%d\t%s\t%s\t%d\t%s\t%s\n",
 			channel.ChannelID, ordering, state, channel.NextSequence, deposit, senders)
@@ -141,7 +141,7 @@ func (a *application) newChannelListCommand() *cobra.Command {
 			for _, endpoint := range candidates {
 				result, err := listChannels(ctx, endpoint, request)
 				if err == nil {
-					result.denoms = a.querySymbols(ctx, ledger)
+					result.units = a.queryUnits(ctx, ledger)
 					return a.printReport(result)
 				}
 				failures = errors.Join(failures, fmt.Errorf("%s: %w", endpoint.URL, err))

@@ -12,24 +12,8 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// denomTable holds the symbols of one ledger's denoms. The nil table has none.
+// denomTable holds the parameters of one ledger's denoms. Amounts are displayed with client.DisplayUnits instead.
 type denomTable []protocol.DenomParameters
-
-// formatDisplayAmount returns a text such as "1.5 USD", or "" if denom has no symbol.
-func (t denomTable) formatDisplayAmount(amount protocol.Amount, denom string) string {
-	if parameters := (&protocol.LedgerParameters{Denoms: t}).FindDenom(denom); parameters != nil {
-		return parameters.FormatAmount(amount)
-	}
-	return ""
-}
-
-// formatCoin returns a text such as "1500000 uusd (1.5 USD)".
-func (t denomTable) formatCoin(amount protocol.Amount, denom string) string {
-	if display := t.formatDisplayAmount(amount, denom); display != "" {
-		return fmt.Sprintf("%s %s (%s)", amount, denom, display)
-	}
-	return fmt.Sprintf("%s %s", amount, denom)
-}
 
 const denomColumns = "DENOM\tSYMBOL\tDECIMALS\tMINIMUM FEE\tPAUSED\tMAX OUTFLOW\tMAX INFLOW\tWINDOW"
 
@@ -76,24 +60,26 @@ func queryDenom(ctx context.Context, ledger *client.Ledger, name string) (*proto
 	return denoms.getDenom(ledger.ID(), name)
 }
 
-// symbolTimeout bounds a query whose failure costs only the display units.
-const symbolTimeout = 2 * time.Second
-
-// querySymbols returns nil during an outage, and for JSON output, which has base units only.
-func (p *printer) querySymbols(ctx context.Context, ledger *client.Ledger) denomTable {
+// queryUnits is GetDisplayUnits. It returns nil for JSON output, which has base units only.
+func (p *printer) queryUnits(ctx context.Context, ledger *client.Ledger, names ...string) client.DisplayUnits {
 	if p.useJSON {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, symbolTimeout)
-	defer cancel()
-	denoms, _ := queryDenoms(ctx, ledger)
-	return denoms
+	return ledger.GetDisplayUnits(ctx, names...)
 }
 
-func (t denomTable) formatCoins(coins []protocol.Coin) string {
+func formatCoins(units client.DisplayUnits, coins []protocol.Coin) string {
 	var texts []string
 	for _, coin := range coins {
-		texts = append(texts, t.formatCoin(coin.Amount, coin.Denom))
+		texts = append(texts, units.FormatCoin(coin.Amount, coin.Denom))
 	}
 	return cmp.Or(strings.Join(texts, ", "), "nothing")
+}
+
+// listCoinDenoms returns the denom of each of coins.
+func listCoinDenoms(coins []protocol.Coin) (names []string) {
+	for _, coin := range coins {
+		names = append(names, coin.Denom)
+	}
+	return names
 }

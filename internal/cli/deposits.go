@@ -6,6 +6,7 @@ import (
 	"io"
 	"iter"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -25,7 +26,7 @@ type depositRecord struct {
 	// ResumeCursor repeats the Cursor of a deposit under the name that release 0.3.0 documents.
 	ResumeCursor client.Cursor  `json:"resume_cursor,omitzero"`
 	Deposit      *depositReport `json:"deposit,omitempty"`
-	denoms       denomTable
+	units        client.DisplayUnits
 }
 
 type depositReport struct {
@@ -42,7 +43,7 @@ type depositReport struct {
 	TransactionID protocol.Hash `json:"transaction_id,omitzero"`
 }
 
-func newDepositRecord(ledgerID string, deposit client.Deposit, denoms denomTable) depositRecord {
+func newDepositRecord(ledgerID string, deposit client.Deposit, units client.DisplayUnits) depositRecord {
 	result := &depositReport{
 		ID: deposit.ID, Height: deposit.Cursor.Height, Kind: deposit.Kind.String(),
 		Sender: protocol.FormatAddress(deposit.SourceLedgerID, deposit.Sender),
@@ -53,13 +54,13 @@ func newDepositRecord(ledgerID string, deposit client.Deposit, denoms denomTable
 		result.ChannelID = &deposit.ChannelID
 		result.Sequence = &deposit.Sequence
 	}
-	return depositRecord{Cursor: deposit.Cursor, ResumeCursor: deposit.Cursor, Deposit: result, denoms: denoms}
+	return depositRecord{Cursor: deposit.Cursor, ResumeCursor: deposit.Cursor, Deposit: result, units: units}
 }
 
 func (r depositRecord) writeText(output io.Writer) {
 	if deposit := r.Deposit; deposit != nil {
 		fmt.Fprintf(output, "%s  %s  from %s  memo %s  to %s  at %s  id %s  deposit %s\n",
-			r.Cursor, r.denoms.formatCoin(deposit.Amount, deposit.Denom),
+			r.Cursor, r.units.FormatCoin(deposit.Amount, deposit.Denom),
 			deposit.Sender, protocol.QuoteText(deposit.Memo), deposit.Receiver,
 			deposit.Time.Format(time.RFC3339), formatCell(deposit.TransactionID), deposit.ID)
 	} else {
@@ -124,16 +125,25 @@ func (a *application) showDeposits(
 	if err != nil {
 		return err
 	}
-	var denoms denomTable
+	var units client.DisplayUnits
+	var denoms []string
+	var unitsExpiry time.Time
 	for page, err := range followDeposits(ctx, cursor, lastHeight) {
 		if err != nil {
 			return err
 		}
-		if denoms == nil && len(page.Deposits) > 0 {
-			denoms = a.querySymbols(ctx, ledger)
+		for _, deposit := range page.Deposits {
+			if !slices.Contains(denoms, deposit.Denom) {
+				denoms, unitsExpiry = append(denoms, deposit.Denom), time.Time{}
+			}
+		}
+		// Governance can change a unit in any block.
+		if len(page.Deposits) > 0 && time.Now().After(unitsExpiry) {
+			units = a.queryUnits(ctx, ledger, denoms...)
+			unitsExpiry = time.Now().Add(ledger.Schedule().BlockInterval)
 		}
 		isLast := page.Height >= lastHeight
-		if err := a.printDepositPage(ledger.ID(), page, denoms, isLast); err != nil || isLast {
+		if err := a.printDepositPage(ledger.ID(), page, units, isLast); err != nil || isLast {
 			return err
 		}
 	}
@@ -173,9 +183,9 @@ func resolveDepositRange(
 
 // printDepositPage gives programs a cursor after every block, so that the stored cursor of an idle
 // address stays within the retained history.
-func (a *application) printDepositPage(ledgerID string, page client.DepositPage, denoms denomTable, isLast bool) error {
+func (a *application) printDepositPage(ledgerID string, page client.DepositPage, units client.DisplayUnits, isLast bool) error {
 	for _, deposit := range page.Deposits {
-		if err := a.printReport(newDepositRecord(ledgerID, deposit, denoms)); err != nil {
+		if err := a.printReport(newDepositRecord(ledgerID, deposit, units)); err != nil {
 			return err
 		}
 	}

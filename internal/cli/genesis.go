@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/genesis/spec"
 )
 
@@ -38,9 +39,9 @@ func (r *genesisReport) writeText(output io.Writer) {
 	filesReport{r.Files}.writeText(output)
 	fmt.Fprintln(output, "\nLEDGER\tDENOM\tACCOUNTS\tMINIMUM FEE\tSUPPLY")
 	for _, denom := range r.Denoms {
-		units := denomTable{{Name: denom.Denom, Symbol: denom.Symbol, Decimals: denom.Decimals}}
+		units := client.DisplayUnits{{Name: denom.Denom, Symbol: denom.Symbol, Decimals: denom.Decimals}}
 		fmt.Fprintf(output, "%s\t%s\t%d\t%s\t%s\n", denom.LedgerID, denom.Denom, denom.AccountCount, denom.MinimumFee,
-			units.formatCoin(denom.Supply, denom.Denom))
+			units.FormatCoin(denom.Supply, denom.Denom))
 	}
 	r.writeRisks(output)
 	fmt.Fprintln(output, "\nnetwork ID", r.NetworkID)
@@ -63,7 +64,7 @@ func (r *genesisReport) writeRisks(output io.Writer) {
 	for _, denom := range r.Denoms {
 		cost := "more than any supply"
 		if denom.GigabyteCost != nil {
-			cost = denomTable{{Name: denom.Denom, Symbol: denom.Symbol, Decimals: denom.Decimals}}.formatCoin(*denom.GigabyteCost, denom.Denom)
+			cost = client.DisplayUnits{{Name: denom.Denom, Symbol: denom.Symbol, Decimals: denom.Decimals}}.FormatCoin(*denom.GigabyteCost, denom.Denom)
 		}
 		inflowLimit := "none"
 		if denom.HasInflowLimit {

@@ -187,7 +187,7 @@ func (a *application) newGovernanceShowCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return a.printReport(state)
+			return a.printGovernanceState(ctx, ledger, state)
 		})
 }
 
@@ -305,6 +305,9 @@ func (a *application) submitProposal(
 		return nil, host, protocol.Rejectf(protocol.CodeObsoleteVersion, "protocol_version", approved.ProtocolVersion,
 			"is not the version of ledger %s; propose and approve again", ledger.ID())
 	}
+	if err := checkVoucherUnit(ctx, ledger, host, &operation.Denom); err != nil {
+		return nil, host, err
+	}
 	status, submitErr := a.submitGovernance(ctx, ledger, operation)
 	if code := getExitCode(submitErr); code != exitRejected && code != exitNotIncluded {
 		return status, host, submitErr
@@ -344,7 +347,7 @@ func (a *application) executeProposal(ctx context.Context, ledger *client.Ledger
 		return a.waitForSetChange(ctx, ledger, host.Height)
 	case status == nil:
 		a.printProgress("The proposal is already in effect on %s", ledger.ID())
-		return a.printReport(host)
+		return a.printGovernanceState(ctx, ledger, host)
 	}
 	switch name := operation.Denom.Name; {
 	case operation.Action == protocol.ActionUpgrade && operation.Height == 0:

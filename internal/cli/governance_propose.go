@@ -48,6 +48,12 @@ func (a *application) newProposeCommand(
 		if err := fill(ctx, ledger, host, draft); err != nil {
 			return err
 		}
+		if denom := draft.Denom; denom != nil {
+			proposed := &protocol.DenomParameters{Name: denom.Name, Symbol: denom.Symbol, Decimals: denom.Decimals}
+			if err := checkVoucherUnit(ctx, ledger, host, proposed); err != nil {
+				return err
+			}
+		}
 		if err := tomlfile.Save(outputPath, draft); err != nil {
 			return err
 		}
@@ -200,7 +206,7 @@ func (a *application) newFeeCommand() *cobra.Command {
 
 func (a *application) newSymbolCommand() *cobra.Command {
 	var typed proposedDenom
-	command := a.newUpdateDenomCommand("symbol", "Change a denom's symbol and decimals",
+	command := a.newUpdateDenomCommand("symbol", "Change a native denom's symbol and decimals, which also apply to its voucher",
 		func(denom *proposedDenom, _ *pflag.FlagSet) {
 			denom.Symbol = typed.Symbol
 			denom.Decimals = typed.Decimals

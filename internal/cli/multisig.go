@@ -58,13 +58,15 @@ func writeMembers(output io.Writer, account *protocol.MultisigAccount) {
 
 // sequenceReport holds what an offline build needs from the ledgers.
 type sequenceReport struct {
-	Sequence          uint64 `json:"sequence"`
-	Height            uint64 `json:"height"`
-	DestinationHeight uint64 `json:"destination_height"`
+	Sequence          uint64          `json:"sequence"`
+	Height            uint64          `json:"height"`
+	DestinationHeight uint64          `json:"destination_height"`
+	MinimumFees       minimumFeeTable `json:"minimum_fees"`
 }
 
 func (r sequenceReport) writeText(output io.Writer) {
-	fmt.Fprintf(output, "--sequence %d --height %d --destination-height %d\n", r.Sequence, r.Height, r.DestinationHeight)
+	fmt.Fprintf(output, "--sequence %d --height %d --destination-height %d --minimum-fees %s\n",
+		r.Sequence, r.Height, r.DestinationHeight, &r.MinimumFees)
 }
 
 func (a *application) newMultisigCommand() *cobra.Command {
@@ -137,6 +139,9 @@ func (a *application) newMultisigSequenceCommand() *cobra.Command {
 		}
 		result, err := querySequence(ctx, ledger, account, true)
 		if err != nil {
+			return err
+		}
+		if result.MinimumFees, err = queryMinimumFees(ctx, ledger); err != nil {
 			return err
 		}
 		return a.printReport(result)

@@ -63,6 +63,7 @@ func (a *application) newBuildCancelCommand() *cobra.Command {
 	})
 	command.Use += " --id ID"
 	addCancelFlags(command, &options.request.ID, &options.request.Denom, &options.fee)
+	addConfirmUnusualFlag(command, &options.request.ConfirmUnusual)
 	options.addFlags(command)
 	return command
 }
@@ -79,6 +80,7 @@ func (f *multisigBuildFlags) addFlags(command *cobra.Command) {
 		"recent `HEIGHT` of the paying ledger; with it, no network is used")
 	flags.Uint64Var(&f.position.DestinationHeight, "destination-height", 0,
 		"recent `HEIGHT` of the other ledger, with --height")
+	addMinimumFeesFlag(command, &f.position.MinimumFees)
 	if f.kind == protocol.OperationTransfer {
 		addChannelFlag(command, &f.channelID)
 		flags.DurationVar(&f.timeout, "timeout", client.DefaultTimeout,
@@ -98,6 +100,8 @@ func (f *multisigBuildFlags) validate(command *cobra.Command) error {
 			f.timeout, protocol.MaxTimeout-validity)
 	case f.position.Height == 0 && f.position.DestinationHeight != 0:
 		return newUsageError("--destination-height needs --height")
+	case f.position.Height == 0 && len(f.position.MinimumFees) > 0:
+		return newUsageError("--minimum-fees needs --height")
 	case f.position.Height != 0 && (!f.hasSequence || (isTransfer && f.position.DestinationHeight == 0)):
 		return newUsageError("--height needs --sequence and, for a transfer, --destination-height; proofrelay multisig sequence prints them")
 	}
@@ -144,6 +148,16 @@ func (a *application) buildMultisigTransaction(ctx context.Context, ledger *clie
 		ValidUntilHeight: position.Height + max(1, uint64(options.request.Validity/ledger.Schedule().BlockInterval)),
 		Operation:        operation,
 	}
+	switch {
+	case options.request.ConfirmUnusual:
+	case isOffline:
+		err = position.MinimumFees.checkUnusual(ledger, transaction, options.request.Denom)
+	default:
+		err = ledger.CheckUnusual(ctx, transaction)
+	}
+	if err != nil {
+		return err
+	}
 	if err := writeTransactionFile(options.outputPath, transaction.AppendSignedBytes(nil)); err != nil {
 		return err
 	}
@@ -174,15 +188,16 @@ func (a *application) resolvePaymentID(
 	return id, checkPayoutSpelling(ctx, ledger, account.Address(), identifier)
 }
 
-// resolveFee selects the minimum fee once per signature, and once for an ID. Offline, only the network file can supply it.
+// resolveFee selects the minimum fee once per signature, and once for an ID. Offline, --minimum-fees or else the
+// network file supplies it. The file may be outdated, so it cannot refuse an explicit fee.
 func (f *multisigBuildFlags) resolveFee(
 	ctx context.Context, ledger *client.Ledger, account *protocol.MultisigAccount,
 ) error {
 	isOffline := f.position.Height != 0
-	if isOffline && f.fee != "" {
+	if isOffline && f.fee != "" && len(f.position.MinimumFees) == 0 {
 		return nil
 	}
-	signatureFee, err := ledger.Config().GetMinimumFee(f.request.Denom)
+	signatureFee, err := f.position.MinimumFees.getMinimumFee(ledger, f.request.Denom)
 	if !isOffline {
 		signatureFee, err = ledger.GetMinimumFee(ctx, f.request.Denom)
 	}

@@ -180,8 +180,15 @@ func (a *application) newMultisigInspectCommand() *cobra.Command {
 func (a *application) newMultisigSignCommand() *cobra.Command {
 	var key keyFlags
 	var outputPath string
+	var minimumFees minimumFeeTable
+	var confirmUnusual bool
 	command := a.newCeremonyCommand("sign UNSIGNED --key FILE --output FILE", "Sign a transaction with one member's key",
 		cobra.ExactArgs(1), func(loaded *ceremony) error {
+			if !confirmUnusual {
+				if err := minimumFees.checkUnusual(loaded.ledger, &loaded.transaction, loaded.contents.Denom); err != nil {
+					return err
+				}
+			}
 			memberKey, err := key.loadKey()
 			if err != nil {
 				return err
@@ -198,6 +205,8 @@ func (a *application) newMultisigSignCommand() *cobra.Command {
 			return a.printReport(loaded.contents)
 		})
 	key.addFlags(command)
+	addMinimumFeesFlag(command, &minimumFees)
+	addConfirmUnusualFlag(command, &confirmUnusual)
 	addOutputFlag(command, &outputPath, "new `FILE` for the signature")
 	return command
 }

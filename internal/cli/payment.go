@@ -51,6 +51,11 @@ func addValidityFlag(command *cobra.Command, validity *time.Duration) {
 		"time within which a block can include a transaction, at most 5m")
 }
 
+func addConfirmUnusualFlag(command *cobra.Command, isConfirmed *bool) {
+	command.Flags().BoolVar(isConfirmed, "confirm-unusual", false,
+		"accept the all-zero receiver, or a fee above both the amount and 1,000 times the lowest fee")
+}
+
 func addSignOnlyFlag(command *cobra.Command, path *string) {
 	command.Flags().StringVar(path, "sign-only", "", "write the signed transaction to a new `FILE` instead of submitting it")
 }
@@ -93,6 +98,7 @@ func (a *application) newPaymentArgumentsCommand(
 	a.addLedgerFlag(command, &payment.ledgerID, "`ID` of the paying ledger (default: the ledger that has DENOM)")
 	command.Flags().StringVar(&payment.fee, "fee", "", "`AMOUNT` of DENOM paid on top (default: the lowest that the ledger accepts)")
 	command.Flags().StringVar(&payment.request.Memo, "memo", "", "`TEXT` for the receiver, at most 256 bytes; anyone can read it")
+	addConfirmUnusualFlag(command, &payment.request.ConfirmUnusual)
 	addIDFlag(command, &payment.request.ID, "your own `ID` of the payment: the ledger pays it at most once, so repeating the command is safe")
 	return command
 }

@@ -173,6 +173,7 @@ func (a *application) newCancelCommand() *cobra.Command {
 	command.Use += " --id ID --key FILE"
 	command.Long = summary + ".\n\nAn ID belongs to one account on one ledger, so --ledger must be the paying one."
 	addCancelFlags(command, &options.request.ID, &options.request.FeeDenom, &options.fee)
+	addConfirmUnusualFlag(command, &options.request.ConfirmUnusual)
 	options.key.addFlags(command)
 	options.wait.addTimeoutFlag(command)
 	addSignOnlyFlag(command, &options.signOnlyPath)

@@ -50,6 +50,7 @@ func (a *application) newPayoutCommand() *cobra.Command {
 	options.wait.addTimeoutFlag(command)
 	a.addLedgerFlag(command, &options.ledgerID,
 		"`ID` of the paying ledger (default: the ledger that has the first row's denom; a key with funds on both needs it to pay from the second)")
+	addConfirmUnusualFlag(command, &options.ConfirmUnusual)
 	flags := command.Flags()
 	flags.StringVar(&options.storePath, "store", "",
 		"`FILE` that caches the states of the sender's ids (default: one per sender in $XDG_STATE_HOME/proofrelay/payout)")

@@ -121,7 +121,7 @@ func verifyBalanceProof(encoded []byte, network *client.Network) (report, error)
 	if err != nil {
 		return nil, err
 	}
-	selection := denomSelection{ledgerID: verified.LedgerID, denoms: verified.Denoms}
+	selection := denomSelection{ledgerID: verified.LedgerID, units: client.SelectNativeUnits(verified.Denoms)}
 	return balanceVerificationReport{
 		balanceListReport: selection.buildListReport(verified.Height, verified.Addresses, verified.Balances),
 		Time:              verified.Time.UTC(),

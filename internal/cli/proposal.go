@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/fileio/tomlfile"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -170,6 +171,9 @@ func (p *proposal) buildOperation(action protocol.GovernanceAction) (protocol.Go
 	if p.SupplyReceiver != "" {
 		operation.SupplyReceiver, receiverErr = protocol.ParseAddress("supply_receiver", p.LedgerID, p.SupplyReceiver)
 	}
+	if receiverErr == nil && !operation.Supply.IsZero() {
+		receiverErr = protocol.RefuseZeroAddress("supply_receiver", operation.SupplyReceiver)
+	}
 	return operation, errors.Join(validatorsErr, denomErr, receiverErr)
 }
 
@@ -194,11 +198,11 @@ func (p *proposal) writeText(output io.Writer) {
 		}
 		fmt.Fprintln(output)
 	case protocol.ActionListDenom, protocol.ActionUpdateDenom:
-		denoms := denomTable{operation.Denom}
+		units := client.DisplayUnits{operation.Denom}
 		fmt.Fprintln(output, denomColumns+"\n"+formatDenomRow(&operation.Denom))
 		if !operation.Supply.IsZero() {
 			fmt.Fprintf(output, "Credit the supply of %s to %s\n",
-				denoms.formatCoin(operation.Supply, operation.Denom.Name), protocol.FormatAddress(p.LedgerID,
+				units.FormatCoin(operation.Supply, operation.Denom.Name), protocol.FormatAddress(p.LedgerID,
 					operation.SupplyReceiver))
 		}
 	case protocol.ActionUpdateLimits:

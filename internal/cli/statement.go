@@ -92,7 +92,7 @@ func (r statementRow) listCells() []string {
 	return append(cells, r.DepositID)
 }
 
-func (r statementRow) formatLine(denoms denomTable) string {
+func (r statementRow) formatLine(units client.DisplayUnits) string {
 	sign := "+"
 	digits, isNegative := strings.CutPrefix(r.Change, "-")
 	if isNegative {
@@ -100,7 +100,7 @@ func (r statementRow) formatLine(denoms denomTable) string {
 	}
 	amount, _ := protocol.ParseAmount("change", digits) // No change exceeds an Amount.
 	line := fmt.Sprintf("%s  %8d  %-16s  %-32s",
-		r.Time.Format(time.RFC3339), r.Height, r.Kind, sign+denoms.formatCoin(amount, r.Denom))
+		r.Time.Format(time.RFC3339), r.Height, r.Kind, sign+units.FormatCoin(amount, r.Denom))
 	if r.TransactionID != "" {
 		line += "  id " + r.TransactionID
 	}
@@ -190,7 +190,7 @@ func (a *application) showStatement(
 	case useCSV:
 		err = writeStatementCSV(ctx, output, statement)
 	default:
-		err = writeStatementText(ctx, output, statement, a.querySymbols(ctx, ledger))
+		err = writeStatementText(ctx, output, statement, a.queryUnits(ctx, ledger))
 	}
 	err = errors.Join(err, output.Flush())
 	if !hadUnprovenBatch && statement.HasUnprovenBatch() {
@@ -253,17 +253,17 @@ func writeStatementCSV(ctx context.Context, output io.Writer, statement statemen
 }
 
 // writeStatementText prints the closing balance only below a complete list of rows.
-func writeStatementText(ctx context.Context, output io.Writer, statement statementReport, denoms denomTable) error {
+func writeStatementText(ctx context.Context, output io.Writer, statement statementReport, units client.DisplayUnits) error {
 	if !statement.OmitsVersion1Fees {
 		fmt.Fprintf(output, "Opening balance before height %d: %s\n",
-			statement.FirstHeight, denoms.formatCoins(statement.Opening))
+			statement.FirstHeight, formatCoins(units, statement.Opening))
 	}
 	err := writeStatementRows(ctx, statement, func(row statementRow) error {
-		_, err := fmt.Fprintln(output, row.formatLine(denoms))
+		_, err := fmt.Fprintln(output, row.formatLine(units))
 		return err
 	})
 	if err == nil {
-		fmt.Fprintf(output, "Closing balance at height %d: %s\n", statement.LastHeight, denoms.formatCoins(statement.Closing))
+		fmt.Fprintf(output, "Closing balance at height %d: %s\n", statement.LastHeight, formatCoins(units, statement.Closing))
 	}
 	return err
 }

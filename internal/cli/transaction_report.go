@@ -21,7 +21,7 @@ type transactionReport struct {
 	Reference string `json:"reference,omitempty"`
 	// Identifier is the text from which PaymentID derives, if the command has it.
 	Identifier string `json:"identifier,omitempty"`
-	denoms     denomTable
+	units      client.DisplayUnits
 }
 
 func newTransactionReport(ledger *client.Ledger, status *client.Status) *transactionReport {
@@ -42,7 +42,9 @@ func (r *transactionReport) setReference(reference client.Reference) {
 // printTransaction prints result with the display units of ledger.
 func (a *application) printTransaction(ctx context.Context, ledger *client.Ledger, result *transactionReport) error {
 	if result.Payment != nil {
-		result.denoms = a.querySymbols(ctx, ledger)
+		result.units = a.queryUnits(ctx, ledger, result.Payment.Denom)
+	} else if result.Cancel != nil {
+		result.units = a.queryUnits(ctx, ledger, result.Cancel.Fee.Denom)
 	}
 	if err := a.printReport(result); err != nil {
 		return fmt.Errorf("print state %s of transaction %s: %w", result.State, result.ID, err)
@@ -71,16 +73,16 @@ func (r *transactionReport) writeText(output io.Writer) {
 		fmt.Fprintf(output, "payment ID\t%s\n", r.PaymentID)
 	}
 	if cancel := r.Cancel; cancel != nil {
-		fmt.Fprintf(output, "sender\t%s\nfee\t%s\n", cancel.Sender, r.denoms.formatCoin(cancel.Fee.Amount, cancel.Fee.Denom))
+		fmt.Fprintf(output, "sender\t%s\nfee\t%s\n", cancel.Sender, r.units.FormatCoin(cancel.Fee.Amount, cancel.Fee.Denom))
 	}
 	if r.Included == nil && r.ValidUntilHeight != 0 {
 		fmt.Fprintf(output, "valid until\t%s height %d\nreference\t%s\n", r.Ledger, r.ValidUntilHeight, r.Reference)
 	}
 	if payment := r.Payment; payment != nil {
 		fmt.Fprintf(output, "sender\t%s\nreceiver\t%s\n", payment.Sender, payment.Receiver)
-		fmt.Fprintf(output, "amount\t%s\n", r.denoms.formatCoin(payment.Amount, payment.Denom))
+		fmt.Fprintf(output, "amount\t%s\n", r.units.FormatCoin(payment.Amount, payment.Denom))
 		if !payment.Fee.IsZero() {
-			fmt.Fprintf(output, "fee\t%s\n", r.denoms.formatCoin(payment.Fee, payment.Denom))
+			fmt.Fprintf(output, "fee\t%s\n", r.units.FormatCoin(payment.Fee, payment.Denom))
 		}
 		if payment.Memo != "" {
 			fmt.Fprintf(output, "memo\t%s\n", protocol.QuoteText(payment.Memo))

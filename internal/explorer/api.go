@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"net/http"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -93,14 +94,24 @@ func (l *ledger) refreshBacklogClaim(ctx context.Context, tipHeight uint64) {
 	})
 }
 
-// listDenoms returns each ledger's denoms, by ledger ID.
+// listDenoms returns each ledger's denoms, by ledger ID. Those of an unreachable ledger are the last known, and its
+// tokens then have no display unit on either ledger.
 func (e *Explorer) listDenoms(request *http.Request) (map[string][]protocol.DenomStatus, error) {
 	denoms := make(map[string][]protocol.DenomStatus)
 	for _, l := range e.ledgers {
-		if statuses, err := queryUpstream(request.Context(), l, l.DescribeDenoms); err == nil {
+		statuses, err := queryUpstream(request.Context(), l, l.DescribeDenoms)
+		if err == nil {
 			l.denoms.Store(&statuses)
+		} else {
+			statuses = slices.Clone(*l.denoms.Load())
+			for index := range statuses {
+				statuses[index].Symbol, statuses[index].Decimals = "", 0
+			}
 		}
-		denoms[l.ID()] = *l.denoms.Load()
+		denoms[l.ID()] = statuses
+	}
+	for index, l := range e.ledgers {
+		denoms[l.ID()] = protocol.ApplyHomeUnits(denoms[l.ID()], denoms[e.ledgers[1-index].ID()])
 	}
 	return denoms, request.Context().Err()
 }

@@ -2,6 +2,7 @@ package explorer
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -168,6 +169,14 @@ func TestWaitingTransferNamesItsCause(t *testing.T) {
 	undeliveredID := n.executeOperations(n.newTransfer("undelivered"))
 	n.waitForDetail(undeliveredID, "may have been credited: this server cannot get the latest blocks of osprey")
 	assert.Equal(t, client.StateSaved, n.waitForDetail(declinedID, "osprey declined it").State)
+	waitForDocument(n, "/api/denoms", func(t *assert.CollectT, denoms map[string][]protocol.DenomStatus) {
+		require.NotEmpty(t, denoms["osprey"])
+		for _, denom := range slices.Concat(denoms["kestrel"], denoms["osprey"]) {
+			if denom.Name == "kestrel/uusd" || denom.Name == "osprey/uosp" {
+				assert.Equal(t, denom.Name == "kestrel/uusd", denom.Symbol != "", "only a reachable home ledger gives %s a unit", denom.Name)
+			}
+		}
+	})
 	var declinedIDs []string
 	for _, listed := range n.listAllPayments(n.sender, "") {
 		if listed.IsDeclined {

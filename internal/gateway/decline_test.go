@@ -42,6 +42,9 @@ func TestDeclineIsProvenBeforeAndAfterTheRefund(t *testing.T) {
 	var remainingInflows []any
 	for _, denom := range rest.getObject(http.StatusOK, "/v1/ledgers")["ledgers"].([]any)[1].(jsonObject)["denoms"].([]any) {
 		remainingInflows = append(remainingInflows, denom.(jsonObject)["remaining_inflow"])
+		if denom.(jsonObject)["name"] == "kestrel/uusd" {
+			require.Equal(t, "USD", denom.(jsonObject)["symbol"], "limitInflow erases the stored symbol, but the home ledger's applies")
+		}
 	}
 	require.Contains(t, remainingInflows, "499")
 

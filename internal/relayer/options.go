@@ -81,6 +81,9 @@ func ParseFeeReceivers(network *client.Network, addresses []string) (map[string]
 		if _, err := network.GetLedger(ledgerID); err != nil {
 			return nil, protocol.Rejectf(protocol.CodeWrongLedger, field, text, "ledger %q is not in the network file", ledgerID)
 		}
+		if err := protocol.RefuseZeroAddress(field, address); err != nil {
+			return nil, err
+		}
 		if _, isRepeated := feeReceivers[ledgerID]; isRepeated {
 			return nil, protocol.Rejectf(protocol.CodeInvalidField, field, text, "is the second address of ledger %q, expected one per ledger", ledgerID)
 		}

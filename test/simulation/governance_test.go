@@ -39,7 +39,7 @@ func (c *cluster) operateLedger(ctx context.Context, ledgerIndex int, offset tim
 func (c *cluster) executeOperation(ctx context.Context, ledger *client.Ledger, operation protocol.Operation) (*client.Status, error) {
 	var signed protocol.SignedTransaction
 	err := retryWhileUnavailable(ctx, func() (err error) {
-		signed, err = ledger.SignOperation(ctx, c.plan.deriveKey("alice"), operation, 0)
+		signed, err = ledger.SignOperation(ctx, c.plan.deriveKey("alice"), operation, 0, client.ConfirmUnusual)
 		return err
 	})
 	if err != nil {

@@ -115,9 +115,12 @@ func (w *wallet) buildRequest() (client.TransferRequest, error) {
 	fee, feeErr := protocol.ParseAmount("fee", w.job.Fee)
 	receiver := protocol.FormatAddress(w.source.Counterparty().ID(), w.job.Receiver)
 	return client.TransferRequest{
-		PaymentRequest: client.PaymentRequest{ID: w.identifier, Receiver: receiver, Denom: w.job.Denom, Amount: amount, Fee: fee},
-		ChannelID:      w.job.ChannelID,
-		Timeout:        w.job.Timeout,
+		PaymentRequest: client.PaymentRequest{
+			ID: w.identifier, Receiver: receiver, Denom: w.job.Denom, Amount: amount, Fee: fee,
+			ConfirmUnusual: true, // The scenario chooses the fee.
+		},
+		ChannelID: w.job.ChannelID,
+		Timeout:   w.job.Timeout,
 	}, errors.Join(amountErr, feeErr)
 }
 

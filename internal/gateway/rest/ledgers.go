@@ -51,6 +51,9 @@ func (a *API) listLedgers(request *http.Request) (ledgersBody, error) {
 		}
 		body.Ledgers = append(body.Ledgers, described)
 	}
+	for index := range body.Ledgers {
+		body.Ledgers[index].Denoms = protocol.ApplyHomeUnits(body.Ledgers[index].Denoms, body.Ledgers[1-index].Denoms)
+	}
 	return body, nil
 }
 

@@ -195,7 +195,7 @@ components:
       properties:
         name: {type: string}
         minimum_fee: {$ref: "#/components/schemas/Amount"}
-        symbol: {type: string}
+        symbol: {type: string, description: "A voucher has the symbol and decimals of its native denom, and none while that ledger is unreachable."}
         decimals: {type: integer}
         paused: {type: boolean}
         flow_limit:

@@ -29,6 +29,9 @@ func readAccounts(path string, ledger *genesis.Ledger) ([]genesis.Account, error
 
 func (t *accountTable) addBalance(row csvfile.Row) error {
 	address, addressErr := protocol.ParseAddress("address", t.ledger.ID, row.GetText("address"))
+	if addressErr == nil {
+		addressErr = protocol.RefuseZeroAddress("address", address)
+	}
 	amount, amountErr := row.ParseAmount("amount")
 	if err := errors.Join(addressErr, amountErr); err != nil {
 		return err

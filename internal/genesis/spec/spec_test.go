@@ -63,6 +63,7 @@ func TestInvalidCSVNamesTheLineAndTheCause(t *testing.T) {
 		`line 3: denom "uosp"`:       header + "\n@,uosp,7\n",
 		"mixes upper and lower case": header + "K" + addressText[1:] + ",uusd,7\n",
 		"already has a row":          header + "@,uusd,0\n@,uusd,7\n",
+		"is the all-zero address":    header + protocol.FormatAddress("kestrel", protocol.Address{}) + ",uusd,7\n",
 		`address of ledger "osprey"`: header + protocol.FormatAddress("osprey", protocol.Address{1}) + ",uusd,7\n",
 	} {
 		_, err := readAccounts(writeCSV(t, expandAddresses(text)), testLedger)
