@@ -1,5 +1,7 @@
 # Blocks that an exchange database of release 0.2.0 skipped stayed unread
 
+**Superseded** by [payout on payment IDs](payout-on-payment-ids.md), which removed tests that this entry names.
+
 **Found by** an independent tester (a model), as a lead. A test on a devnet reproduced it, with a database that holds 0.2.0's search cursor.
 
 **Symptom.** Release 0.2.0 began a database with a `-first-withdrawal-height` above a payment. After the upgrade, a start without that flag paid the withdrawal again.

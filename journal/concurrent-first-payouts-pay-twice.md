@@ -1,5 +1,7 @@
 # Two first `payout` runs that started together paid one ID on both ledgers
 
+**Superseded** by [payout on payment IDs](payout-on-payment-ids.md), which removed tests that this entry names.
+
 **Found by.** An independent tester (a model).
 
 **Symptom.** With one new state directory and one run per ledger, both runs paid the ID in 7 of 20 attempts.

@@ -1,5 +1,7 @@
 # A backup of release 0.2.0 without open withdrawals did not wait for pending payments
 
+**Superseded** by [payout on payment IDs](payout-on-payment-ids.md), which removed tests that this entry names.
+
 **Found by** a developer (a model), as a case of [unannounced-payment-is-repeated](unannounced-payment-is-repeated.md).
 
 **Symptom.** On a ledger that began with protocol version 3, such a database signed at once. A payment that 0.2.0 had signed after the backup could still be pending.

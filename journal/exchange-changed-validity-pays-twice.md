@@ -1,5 +1,7 @@
 # A shorter validity paid twice after a lost database
 
+**Superseded** by [payout on payment IDs](payout-on-payment-ids.md), which removed tests that this entry names.
+
 **Found by.** A model that read a caveat in the documentation.
 
 **Symptom.** A withheld transaction of a lost store was still valid when a payer with a shorter window signed its replacement. Both executed.

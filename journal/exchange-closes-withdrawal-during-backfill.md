@@ -1,5 +1,7 @@
 # The exchange closed a withdrawal while its gateways caught up
 
+**Superseded** by [payout on payment IDs](payout-on-payment-ids.md), which removed tests that this entry names.
+
 **Found by.** An independent tester (a model).
 
 **Symptom.** After a 45 s outage of both gateways, a withdrawal was closed as `unknown`, refunded, and never paid.

@@ -1,5 +1,7 @@
 # The exchange took any memo of its wallet for a withdrawal ID
 
+**Superseded** by [payout on payment IDs](payout-on-payment-ids.md), which removed tests that this entry names.
+
 **Found by.** An independent tester (a model).
 
 **Symptom.** Another program paid from the hot wallet with memo 18. Withdrawal 18 was then closed unpaid.

@@ -1,5 +1,7 @@
 # A first height above the tip paid twice
 
+**Superseded** by [payout on payment IDs](payout-on-payment-ids.md), which removed tests that this entry names.
+
 **Found by.** An independent tester (a model).
 
 **Symptom.** An exchange on Osprey got Kestrel's height as `-first-withdrawal-height`. A restored backup paid a withdrawal again.

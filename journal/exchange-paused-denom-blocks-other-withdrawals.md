@@ -1,5 +1,7 @@
 # A backlog that could not be paid blocked other withdrawals
 
+**Superseded** by [payout on payment IDs](payout-on-payment-ids.md), which removed tests that this entry names.
+
 **Found by.** An independent tester (a model).
 
 **Symptom.** Behind 20,000 withdrawals of a paused denom, one of another denom was not paid for minutes.

@@ -1,5 +1,7 @@
 # A failover during a block download paid a withdrawal twice
 
+**Superseded** by [payout on payment IDs](payout-on-payment-ids.md), which removed tests that this entry names.
+
 **Found by.** An independent tester (a model).
 
 **Symptom.** PgBouncer was pointed at a copy that lacked a payment. After a restart, the same request was paid again.

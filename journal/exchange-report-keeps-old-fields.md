@@ -1,5 +1,7 @@
 # The example exchange reported earlier withdrawals without the current fields
 
+**Superseded** by [payout on payment IDs](payout-on-payment-ids.md), which removed tests that this entry names.
+
 **Found by** an independent tester (a model).
 
 **Symptom.** `-report` had no `state` or `transaction_id` for a withdrawal that was paid before the migration.

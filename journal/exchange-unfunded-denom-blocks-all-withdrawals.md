@@ -1,5 +1,7 @@
 # A withdrawal of an unfunded denom stopped all others
 
+**Superseded** by [payout on payment IDs](payout-on-payment-ids.md), which removed tests that this entry names.
+
 **Found by.** An independent tester (a model).
 
 **Symptom.** A funded withdrawal waited for the end of the signing window.

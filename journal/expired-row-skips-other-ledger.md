@@ -1,5 +1,7 @@
 # A signed row was paid without a search of the other ledger
 
+**Superseded** by [payout on payment IDs](payout-on-payment-ids.md), which removed tests that this entry names.
+
 **Found by.** An independent tester (a model).
 
 **Symptom.** A run was killed after it signed a row. The row's denom was edited, and another store paid it from the other ledger. A rerun of the original file paid it again.

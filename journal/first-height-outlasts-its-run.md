@@ -1,5 +1,7 @@
 # A lower first height was ignored, and a row was paid twice
 
+**Superseded** by [payout on payment IDs](payout-on-payment-ids.md), which removed tests that this entry names.
+
 **Found by.** An independent tester (a model).
 
 **Symptom.** After a lost store, a new file ran with `--first-height` at the tip. An old file then ran with `--first-height 1`, and was paid again.

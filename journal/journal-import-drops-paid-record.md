@@ -1,5 +1,7 @@
 # An import dropped the record of a paid row
 
+**Superseded** by [payout on payment IDs](payout-on-payment-ids.md), which removed tests that this entry names.
+
 **Found by.** An independent tester (a model).
 
 **Symptom.** Two journals of 0.2.0 had one ID, first as `signed` and then as `paid`. With `--first-height`, the row was paid again.

@@ -1,5 +1,7 @@
 # With a later validator set, the first start of an upgraded exchange needs every endpoint
 
+**Superseded** by [payout on payment IDs](payout-on-payment-ids.md), which removed tests that this entry names.
+
 **Found by** an independent tester (a model). **Open.** The [earlier fix](later-set-upgrade-waits-at-each-start.md) covers only later starts, but removed the known issue and its expected failure.
 
 **Symptom.** A database of 0.2.0, a network file that pins a later validator set, and one of four validators down from the first start on: nothing was paid for 390 s, although

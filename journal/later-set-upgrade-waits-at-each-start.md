@@ -1,5 +1,7 @@
 # With a later validator set, an upgraded exchange needed every endpoint at each start
 
+**Superseded** by [payout on payment IDs](payout-on-payment-ids.md), which removed tests that this entry names.
+
 **Found by** an independent tester (a model). It was a cost of never taking a failed endpoint's blocks for pruned.
 
 **Symptom.** A database of 0.2.0 had paid with a network file that pins a later validator set. After a restart with one validator paused, it paid nothing for 75 s.

@@ -1,5 +1,7 @@
 # With `--store`, each new ID is compared with each payment of the other ledger
 
+**Superseded** by [payout on payment IDs](payout-on-payment-ids.md), which removed tests that this entry names.
+
 **Found by.** An independent tester (a model).
 
 **Symptom.** After 7,200 payments on one ledger, each file of 7,200 rows on the other took 10.5 to 10.8 s of CPU time, against 1.1 s with the default stores.

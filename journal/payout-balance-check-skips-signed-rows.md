@@ -1,5 +1,7 @@
 # The balance check of `payout` omitted signed rows
 
+**Superseded** by [payout on payment IDs](payout-on-payment-ids.md), which removed tests that this entry names.
+
 **Found by.** An independent tester (a model).
 
 **Symptom.** After a kill with 600 of 1000 pending, added rows of 300 and 301 were signed, and one was paid.

@@ -1,5 +1,7 @@
 # The `payout` cache lacked a payment that executed during the run's wait
 
+**Superseded** by [payout on payment IDs](payout-on-payment-ids.md), which removed tests that this entry names.
+
 **Found by** an independent tester (a model), by reading.
 
 **Symptom.** A run waited on the other ledger's latest store, saw a payment of its ID execute, and was refused. That block was pruned and the store lost.

@@ -1,5 +1,7 @@
 # The error for a truncated `payout` cache named no remedy
 
+**Superseded** by [payout on payment IDs](payout-on-payment-ids.md), which removed tests that this entry names.
+
 **Found by** an independent tester (a model).
 
 **Symptom.** Every run with a new ID failed with "file is truncated".

@@ -1,5 +1,7 @@
 # An expired, merely signed row blocked its ID on the other ledger
 
+**Superseded** by [payout on payment IDs](payout-on-payment-ids.md), which removed tests that this entry names.
+
 **Found by** an independent tester (a model), by reading.
 
 **Symptom.** A run stopped after signing, and the transaction expired. With a denom of the other ledger, the row was refused as "signed" until the unedited row was run, which paid it.

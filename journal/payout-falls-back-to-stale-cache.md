@@ -1,5 +1,7 @@
 # `payout` fell back to a cache that no run had kept current
 
+**Superseded** by [payout on payment IDs](payout-on-payment-ids.md), which removed tests that this entry names.
+
 **Found by.** An independent tester (a model).
 
 **Symptom.** On a pruned network, while the other ledger's store was locked, a run refused a new ID. With `--ledger`, it paid an ID that the other ledger had paid.

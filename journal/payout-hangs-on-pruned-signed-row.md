@@ -1,5 +1,7 @@
 # `payout` waited forever for an expired row
 
+**Superseded** by [payout on payment IDs](payout-on-payment-ids.md), which removed tests that this entry names.
+
 **Found by.** An independent tester (a model).
 
 **Symptom.** The validators had pruned the row's window, and two gateways retained it. The row stayed `signed`.

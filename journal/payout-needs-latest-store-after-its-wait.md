@@ -1,5 +1,7 @@
 # A `payout` run that has waited once needs the latest store unlocked until it signs
 
+**Superseded** by [payout on payment IDs](payout-on-payment-ids.md), which removed tests that this entry names.
+
 **Found by** an independent tester (a model). It is a cost of the [fix for runs that wait for one window](payout-signs-after-stale-search.md).
 
 **Symptom.** A run on Kestrel with `--store` waited for a transfer while the relayers were down. The key's first run on Osprey ended with exit code 4 after 280 s.

@@ -1,5 +1,7 @@
 # A `payout` run on a halted ledger blocks the key's runs on the other
 
+**Superseded** by [payout on payment IDs](payout-on-payment-ids.md), which removed tests that this entry names.
+
 **Found by** an independent tester (a model). It is a cost of the [fix for runs that wait for one window](payout-signs-after-stale-search.md).
 
 **Symptom.** On protocol version 2, Kestrel halted while a run on it waited for its window. The key's runs on Osprey ended with exit code 4 after 302 s, even with

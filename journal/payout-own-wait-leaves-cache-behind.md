@@ -1,5 +1,7 @@
 # `payout` did not read the other ledger while it waited for its own window
 
+**Superseded** by [payout on payment IDs](payout-on-payment-ids.md), which removed tests that this entry names.
+
 **Found by** an independent tester (a model).
 
 **Symptom.** Osprey retained 40 s, and Kestrel's window ended over a minute after Osprey's. The run after a successful one exited with code 8.

@@ -1,5 +1,7 @@
 # A decomposed ID of release 0.2.0 was paid twice
 
+**Superseded** by [payout on payment IDs](payout-on-payment-ids.md), which removed tests that this entry names.
+
 **Found by.** An independent tester (a model).
 
 **Symptom.** 0.2.0 submitted a row whose ID had a combining accent, and its journal was lost. This release paid the unchanged row again.

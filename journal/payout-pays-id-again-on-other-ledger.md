@@ -1,5 +1,7 @@
 # An edited denom paid a known ID on the other ledger
 
+**Superseded** by [payout on payment IDs](payout-on-payment-ids.md), which removed tests that this entry names.
+
 **Found by.** An independent tester (a model).
 
 **Symptom.** A paid row's denom was changed from `uusd` to `kestrel/uusd`, and the row was paid again.

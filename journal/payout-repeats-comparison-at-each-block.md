@@ -1,5 +1,7 @@
 # `payout` repeated its quadratic comparison throughout a wait
 
+**Superseded** by [payout on payment IDs](payout-on-payment-ids.md), which removed tests that this entry names.
+
 **Found by** an independent tester (a model).
 
 **Symptom.** A waiting run compared 8,000 new ids with 8,000 payments of the other ledger 16 times, in 245 s of CPU time.

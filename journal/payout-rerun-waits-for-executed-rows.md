@@ -1,5 +1,7 @@
 # A `payout` rerun waited for the other ledger although its rows had executed
 
+**Superseded** by [payout on payment IDs](payout-on-payment-ids.md), which removed tests that this entry names.
+
 **Found by** an independent tester (a model).
 
 **Symptom.** A run was killed between its submission and its status query. The rerun waited for the other ledger's window, without end while that ledger was halted, and listed the row as `signed`.

@@ -1,5 +1,7 @@
 # Successive `payout` runs on one ledger can starve the key's run on the other
 
+**Superseded** by [payout on payment IDs](payout-on-payment-ids.md), which removed tests that this entry names.
+
 **Found by** an independent tester (a model), in a [wait that was undone](unannounced-payment-is-repeated.md). It remains where every run waits: on protocol version 2.
 
 **Symptom.** While a loop paid files on Kestrel, a run on Osprey paid nothing in 380 s. Nothing is paid twice.

@@ -1,5 +1,7 @@
 # The search of a `payout --store` run made the other ledger's default run fail
 
+**Superseded** by [payout on payment IDs](payout-on-payment-ids.md), which removed tests that this entry names.
+
 **Found by.** An independent tester (a model).
 
 **Symptom.** The default run ended with "locked by another process" and exit code 1.

@@ -1,5 +1,7 @@
 # `payout` runs that waited for one window paid an `id` on both ledgers
 
+**Superseded** by [payout on payment IDs](payout-on-payment-ids.md), which removed tests that this entry names.
+
 **Found by** an independent tester (a model), in a [wait that was undone](unannounced-payment-is-repeated.md). A developer (a model) reproduced it in the older wait of protocol version 2.
 
 **Symptom.** Two runs with one state directory and separate stores got one `id`, 30 s apart, for different ledgers. Both paid.

@@ -1,5 +1,7 @@
 # `payout` paid an id again although one endpoint retained its payment on the other ledger
 
+**Superseded** by [payout on payment IDs](payout-on-payment-ids.md), which removed tests that this entry names.
+
 **Found by.** An independent tester (a model), who also saw the exit code 8. A model that read the code found the cases of the cache and the gateway.
 
 **Symptom.** On a pruned network, with `--first-height` or `--ledger` and no store of the other ledger, an `id` that the other ledger had paid was paid again:

@@ -1,5 +1,7 @@
 # `payout` skipped blocks of the other ledger that were pruned while it waited
 
+**Superseded** by [payout on payment IDs](payout-on-payment-ids.md), which removed tests that this entry names.
+
 **Found by.** An independent tester (a model).
 
 **Symptom.** With a `history_retention` of 40 s and `--first-height 1`, a run paid an ID again whose block was served when the run began.

@@ -1,5 +1,7 @@
 # With one validator of a pruned ledger down, `payout` on the other ledger paid an id again or waited
 
+**Superseded** by [payout on payment IDs](payout-on-payment-ids.md), which removed tests that this entry names.
+
 **Found by.** An independent tester (a model).
 
 **Symptom.** With `--ledger`, an `id` that the other ledger had just paid was paid again. With `--first-height 1`, a first run signed nothing until the validator returned.

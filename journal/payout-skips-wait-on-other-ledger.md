@@ -1,5 +1,7 @@
 # `--ledger` and a journal import skipped the wait on the other ledger
 
+**Superseded** by [payout on payment IDs](payout-on-payment-ids.md), which removed tests that this entry names.
+
 **Found by.** Models that read the fix of [the search order](other-ledger-search-precedes-wait.md).
 
 **Symptom.** A row was paid on Kestrel while a payment of its ID could still execute on Osprey: after a journal import, and with `--ledger` on version 2 or

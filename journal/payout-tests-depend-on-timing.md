@@ -1,5 +1,7 @@
 # Tests of package `payout` could hang, or fail after an outage
 
+**Superseded** by [payout on payment IDs](payout-on-payment-ids.md), which removed tests that this entry names.
+
 **Found by.** A model that read the tests.
 
 **Symptom.** Without its fix, `TestFlowLimitCheckCountsTransfersInFlightOnce` could wait for a relayer that it had stopped. No intermittent failure was observed.

@@ -1,5 +1,7 @@
 # A third `payout` run hid the holder of a store's lock
 
+**Superseded** by [payout on payment IDs](payout-on-payment-ids.md), which removed tests that this entry names.
+
 **Found by** an independent tester (a model). [The fix for two runs](payout-search-locks-out-other-run.md) did not cover it.
 
 **Symptom.** A `--store` run on Kestrel held Osprey's store for its search, and another Kestrel run ended meanwhile. The only run on Osprey exited with code 1,

@@ -1,5 +1,7 @@
 # `payout` could run for twice its `--wait-timeout`
 
+**Superseded** by [payout on payment IDs](payout-on-payment-ids.md), which removed tests that this entry names.
+
 **Found by.** An independent tester (a model).
 
 **Symptom.** With `--wait-timeout 30s`, a 20 s pause of the other ledger and no relayer, the command ended after 50 s.

@@ -1,5 +1,7 @@
 # `payout` waited for a failed endpoint of a pruned ledger that it did not pay from
 
+**Superseded** by [payout on payment IDs](payout-on-payment-ids.md), which removed tests that this entry names.
+
 **Found by.** A model that read the fix of [a lower first height](first-height-outlasts-its-run.md).
 
 **Symptom.** With `--first-height` and one of four Osprey endpoints down, a run on Kestrel retried until its timeout.

@@ -1,5 +1,7 @@
 # A slow archive's blocks were taken for pruned
 
+**Superseded** by [payout on payment IDs](payout-on-payment-ids.md), which removed tests that this entry names.
+
 **Found by** an independent tester (a model), as `upgraded-exchange-skips-slow-archive`, `new-exchange-records-gap-at-slow-archive` and `new-exchange-starts-after-slow-archive`.
 
 **Symptom.** The only endpoint with some old blocks needed 6 s per response. A new exchange database never credited their deposits, and one upgraded from 0.2.0 paid a withdrawal twice.

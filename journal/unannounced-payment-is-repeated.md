@@ -1,5 +1,7 @@
 # An edited row was paid beside its unannounced pending payment
 
+**Superseded** by [payout on payment IDs](payout-on-payment-ids.md), which removed tests that this entry names.
+
 **Found by.** A model that reviewed the code and the journal.
 
 **Symptom.** Two versions of a row both executed: after a withheld payment and a lost or restored store on protocol version 2, with two concurrent

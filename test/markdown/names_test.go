@@ -2,6 +2,7 @@ package markdown
 
 import (
 	"io/fs"
+	"maps"
 	"regexp"
 	"strings"
 	"testing"
@@ -16,9 +17,19 @@ var (
 	testFunctionPattern = regexp.MustCompile(`(?m)^func (\w+)\(`)
 )
 
+// readCurrentPages omits the journal entries about a mechanism that a redesign has removed together with its tests.
+func readCurrentPages(t *testing.T) map[string]string {
+	t.Helper()
+	pages := readFiles(t, repository, ".md")
+	maps.DeleteFunc(pages, func(name, page string) bool {
+		return strings.HasPrefix(name, "journal/") && strings.Contains(page, "\n**Superseded** by [")
+	})
+	return pages
+}
+
 func TestEveryNamedSourcePathExists(t *testing.T) {
 	pathCount := 0
-	for name, page := range readFiles(t, repository, ".md") {
+	for name, page := range readCurrentPages(t) {
 		for _, match := range sourcePathPattern.FindAllStringSubmatch(page, -1) {
 			pathCount++
 			files, err := fs.Glob(repository, strings.TrimRight(match[1], "./"))
@@ -39,7 +50,7 @@ func TestEveryNamedTestExists(t *testing.T) {
 		}
 	}
 	nameCount := 0
-	for name, page := range readFiles(t, repository, ".md") {
+	for name, page := range readCurrentPages(t) {
 		for _, testName := range testNamePattern.FindAllString(page, -1) {
 			nameCount++
 			if !isDeclared[testName] {

@@ -120,7 +120,7 @@ type LedgerServiceClient interface {
 	// and a gateway as long as its settlements. Otherwise it fails with `out_of_range`. Release 0.2.0 lacks it.
 	GetSentBatch(context.Context, *connect.Request[v1.GetSentBatchRequest]) (*connect.Response[v1.GetSentBatchResponse], error)
 	// GetPayments tells which payment IDs of one sender are used, and in which blocks. A validator gives its own signed
-	// answer, and a gateway those of several validators. It fails with `failed_precondition` before protocol version 4.
+	// answer, and a gateway those of several validators.
 	GetPayments(context.Context, *connect.Request[v1.GetPaymentsRequest]) (*connect.Response[v1.GetPaymentsResponse], error)
 	// GetPaymentEvents proves which transactions used payment IDs, given the heights from GetPayments.
 	GetPaymentEvents(context.Context, *connect.Request[v1.GetPaymentEventsRequest]) (*connect.Response[v1.GetPaymentEventsResponse], error)
@@ -385,7 +385,7 @@ type LedgerServiceHandler interface {
 	// and a gateway as long as its settlements. Otherwise it fails with `out_of_range`. Release 0.2.0 lacks it.
 	GetSentBatch(context.Context, *connect.Request[v1.GetSentBatchRequest]) (*connect.Response[v1.GetSentBatchResponse], error)
 	// GetPayments tells which payment IDs of one sender are used, and in which blocks. A validator gives its own signed
-	// answer, and a gateway those of several validators. It fails with `failed_precondition` before protocol version 4.
+	// answer, and a gateway those of several validators.
 	GetPayments(context.Context, *connect.Request[v1.GetPaymentsRequest]) (*connect.Response[v1.GetPaymentsResponse], error)
 	// GetPaymentEvents proves which transactions used payment IDs, given the heights from GetPayments.
 	GetPaymentEvents(context.Context, *connect.Request[v1.GetPaymentEventsRequest]) (*connect.Response[v1.GetPaymentEventsResponse], error)
