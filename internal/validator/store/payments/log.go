@@ -207,7 +207,7 @@ func (l *Log) writeSegments(count uint64) error {
 	for l.durableCount < count {
 		segment := l.durableCount / l.segmentSize
 		chunk := l.findMemoryChunk(segment)
-		if err := l.writeSegment(segment, chunk); err != nil {
+		if err := l.writeSegment(segment, chunk, chunk.ComputeEndHash()); err != nil {
 			return err
 		}
 		l.durableCount = segment*l.segmentSize + chunk.CountRecords()

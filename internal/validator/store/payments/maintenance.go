@@ -166,14 +166,15 @@ func (m maintainer) buildRuns(segments segmentRange) (built []*run, err error) {
 	return built, nil
 }
 
-// loadSegment returns a full segment, verified by its running hash. It downloads the segment if its file is damaged.
+// loadSegment returns a full segment, and downloads it if its file is damaged. It computes the running hash, so the
+// index never depends on the header of a file that an operator has copied from elsewhere.
 func (m maintainer) loadSegment(segment uint64) (paymentlog.Chunk, error) {
 	endHash := m.getBoundaries()[segment+1]
 	expected := paymentlog.Range{First: segment * m.segmentSize, Count: m.segmentSize}
 	for {
-		chunk, err := m.readSegment(segment, m.segmentSize)
-		if err == nil && chunk.ComputeEndHash() == endHash {
-			return chunk, nil
+		stored, err := m.readSegment(segment, m.segmentSize)
+		if err == nil && stored.chunk.ComputeEndHash() == endHash {
+			return stored.chunk, nil
 		}
 		if err != nil && !errors.Is(err, disk.ErrCorrupt) {
 			return nil, err

@@ -126,11 +126,14 @@ func (m maintainer) restoreSegments(head paymentlog.Head) (boundaries []protocol
 			continue
 		}
 		segment := file.records.First / m.segmentSize
-		chunk, err := m.readSegment(segment, file.records.Count)
+		stored, err := m.readSegment(segment, file.records.Count)
 		if err != nil {
 			return nil, nil, err
 		}
-		tail = append(tail, newMemorySegment(segment, chunk))
+		if stored.chunk.ComputeEndHash() != head.Hash {
+			return nil, nil, fmt.Errorf("%w: payment log segment %d does not match its header", disk.ErrCorrupt, segment)
+		}
+		tail = append(tail, newMemorySegment(segment, stored.chunk))
 	}
 	return boundaries, tail, nil
 }
@@ -154,9 +157,9 @@ func (m maintainer) hashSegmentFiles(firstPosition, endPosition uint64) ([]segme
 		file.records.First = firstPosition + uint64(index)*m.segmentSize
 		file.records.Count = min(m.segmentSize, endPosition-file.records.First)
 		group.Go(func() error {
-			chunk, err := m.readSegment(file.records.First/m.segmentSize, file.records.Count)
+			stored, err := m.readSegment(file.records.First/m.segmentSize, file.records.Count)
 			if err == nil {
-				file.startHash, file.endHash = chunk.GetStartHash(), chunk.ComputeEndHash()
+				file.startHash, file.endHash = stored.chunk.GetStartHash(), stored.getEndHash()
 			} else if !errors.Is(err, disk.ErrCorrupt) {
 				return err
 			}
