@@ -63,6 +63,8 @@ type Ledger struct {
 	sequencedWaits sequencedWaits
 	// acceptsPaymentIDs caches a success of CheckPaymentIDs, and canSignPaymentIDs one of checkSigningWithIDs.
 	acceptsPaymentIDs, canSignPaymentIDs atomic.Bool
+	// needsUpgradeProof makes tip requests ask for the evidence of checkSigningWithIDs.
+	needsUpgradeProof atomic.Bool
 }
 
 // New returns a client of network. It opens connections on first use.

@@ -22,6 +22,8 @@ type latestAnswer[T any] struct {
 	value    T
 	// hasRelayedQuorum is the result of Ledger.hasRelayedQuorum, for an answer to GetTips.
 	hasRelayedQuorum bool
+	// provesPaymentIDs means that an answer to GetTips proves that the next block accepts payment IDs.
+	provesPaymentIDs bool
 }
 
 // newLatestAnswer checks the signatures of the header with which endpoint answered a request sent at

@@ -251,6 +251,7 @@ func (l *Ledger) newSigningTipRequest(cutoff bootclock.Time) request[signingTip]
 			return tip, nil
 		}
 		tip.hasRelayedQuorum = l.hasRelayedQuorum(endpoint, tip.header, answer.confirmations)
+		tip.provesPaymentIDs = l.provesPaymentIDs(tip.header, answer.LedgerTip)
 		if tip.value, err = protocol.DecodeLedgerParameters(answer.GetParameters()); err != nil {
 			return tip, err
 		}
@@ -286,7 +287,11 @@ func (l *Ledger) downloadGatewayTip(
 		return prefetched, nil
 	}
 	requestTime := bootclock.Now()
-	answer, err := gateway.getTips(ctx, &proofrelayv1.GetTipsRequest{OmitProofs: omitProofs})
+	query := &proofrelayv1.GetTipsRequest{OmitProofs: omitProofs}
+	if !omitProofs && l.needsUpgradeProof.Load() {
+		query.UpgradeLedgerId = l.ID()
+	}
+	answer, err := gateway.getTips(ctx, query)
 	if err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync"
 	"testing"
 
@@ -128,6 +129,22 @@ func TestPaymentsOnDevnet(t *testing.T) {
 		request.ID += " again"
 		_, err = w.source.Pay(w.ctx, signer, request, untilCredited)
 		require.Equal(t, protocol.CodeWrongSequence, protocol.GetRejectionCode(err))
+	})
+
+	t.Run("a new wallet learns of the activation from its tips", func(t *testing.T) {
+		t.Parallel()
+		// A gateway omits the proof if a block arrives between its two queries, so not every wallet gets it.
+		const walletCount = 8
+		requestCount := 0
+		for range walletCount {
+			w := n.openWallet(t, nil)
+			_, err := w.source.SignTransfer(w.ctx, n.key, w.newPaymentRequest(t.Name()))
+			require.NoError(t, err)
+			if slices.Contains(w.listMethods(), "GetStateProof") {
+				requestCount++
+			}
+		}
+		require.Less(t, requestCount, walletCount)
 	})
 
 	t.Run("two processes pay one list through a proxy that limits requests", func(t *testing.T) {

@@ -2,8 +2,11 @@ package client
 
 import (
 	"context"
+	"sync"
 	"unicode/utf8"
 
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -51,25 +54,38 @@ func (l *Ledger) checkActivation(entry StateEntry) error {
 }
 
 // checkSigningWithIDs is CheckPaymentIDs with the evidence of getSigningTip. Activation is permanent, so one endpoint's
-// proof shows it, if the validator set of the signing tip signed that. Both requests run at once, so that a payment
-// with an ID takes no longer than one without.
+// proof shows it, if the validator set of the signing tip signed that. A gateway adds the proof to its tips, and a
+// validator is asked for both at once, so that an ID costs a new wallet neither a round trip nor a connection.
 func (l *Ledger) checkSigningWithIDs(ctx context.Context) error {
 	if l.acceptsPaymentIDs.Load() || l.canSignPaymentIDs.Load() {
 		return nil
 	}
-	proofs := make(chan latestAnswer[provenValue], 1)
-	go func() {
+	l.needsUpgradeProof.Store(true)
+	getProof := sync.OnceValue(func() latestAnswer[provenValue] {
 		proof, _ := queryAny(ctx, l, smallRequestTiming, l.newStateEntryRequest(protocol.BuildVersionKey())) // A quorum is asked next.
-		proofs <- proof
-	}()
+		return proof
+	})
+	if len(l.gateways) == 0 {
+		go getProof()
+	}
 	tip, err := l.getSigningTip(ctx)
 	if err != nil {
 		return err
 	}
-	if proof := <-proofs; proof.header == nil || proof.header.ValidatorsHash() != tip.header.ValidatorsHash() ||
-		l.checkActivation(StateEntry{Height: proof.header.Height(), Value: proof.value.encoded}) != nil {
-		return l.CheckPaymentIDs(ctx)
+	l.needsUpgradeProof.Store(false)
+	if !tip.provesPaymentIDs {
+		if proof := getProof(); proof.header == nil || proof.header.ValidatorsHash() != tip.header.ValidatorsHash() ||
+			l.checkActivation(StateEntry{Height: proof.header.Height(), Value: proof.value.encoded}) != nil {
+			return l.CheckPaymentIDs(ctx)
+		}
 	}
 	l.canSignPaymentIDs.Store(true)
 	return nil
+}
+
+// provesPaymentIDs reports whether answer proves under header that the next block accepts payment IDs.
+func (l *Ledger) provesPaymentIDs(header *lightclient.Header, answer *proofrelayv1.LedgerTip) bool {
+	entry := lightclient.Entry{Key: protocol.BuildVersionKey(), Value: answer.GetUpgrade()}
+	return len(entry.Value) > 0 && lightclient.VerifyEntry(header.Trailer.ProtocolRoot, entry, answer.GetUpgradeProof()) == nil &&
+		l.checkActivation(StateEntry{Height: header.Height(), Value: entry.Value}) == nil
 }

@@ -26,9 +26,10 @@ a client 4,000 per second. The lookup takes 0.3 s of the 19.6 s below.
 **`BuildTransfer` and `BuildSend` refuse an ID.** They return an operation, which cannot hold one. Accepting it would let
 `SignOperation` sign a payment without the ID that the caller asked for.
 
-**Signing checks the activation with one endpoint's proof,** concurrently with the tip. The network file cannot show it,
-since its `genesis_version` is 2 for every later version. The first payment of a new client thus sends one more request, over HTTP and not over its WebSocket.
-Adding the proof to `GetTips` would save that connection, and was not tried.
+**Signing checks the activation with one endpoint's proof.** The network file cannot show it, since its `genesis_version` is 2
+for every later version. The first version sent `GetStateProof` beside the tip query. That cost no time, but the benchmark harness
+counted 2 connections and 4 requests per new wallet, against 1 and 3 without an ID. On the WebSocket it would have cost a round trip, because
+the tips come with the handshake. So `GetTips` adds the proof on request, and the separate request remains for a tip that lacks it.
 
 ## Measurements
 

@@ -99,9 +99,11 @@ func (TransactionState) EnumDescriptor() ([]byte, []int) {
 type GetTipsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Omits header, parameters and parameters_proof, for a client that only compares gateways' answers.
-	OmitProofs    bool `protobuf:"varint,1,opt,name=omit_proofs,json=omitProofs,proto3" json:"omit_proofs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OmitProofs bool `protobuf:"varint,1,opt,name=omit_proofs,json=omitProofs,proto3" json:"omit_proofs,omitempty"`
+	// Asks for upgrade and upgrade_proof in the tip of this ledger, for a client that is about to sign with a payment ID.
+	UpgradeLedgerId string `protobuf:"bytes,2,opt,name=upgrade_ledger_id,json=upgradeLedgerId,proto3" json:"upgrade_ledger_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetTipsRequest) Reset() {
@@ -139,6 +141,13 @@ func (x *GetTipsRequest) GetOmitProofs() bool {
 		return x.OmitProofs
 	}
 	return false
+}
+
+func (x *GetTipsRequest) GetUpgradeLedgerId() string {
+	if x != nil {
+		return x.UpgradeLedgerId
+	}
+	return ""
 }
 
 type GetTipsResponse struct {
@@ -209,8 +218,12 @@ type LedgerTip struct {
 	Height             uint64 `protobuf:"varint,5,opt,name=height,proto3" json:"height,omitempty"`
 	NextValidatorsHash []byte `protobuf:"bytes,6,opt,name=next_validators_hash,json=nextValidatorsHash,proto3" json:"next_validators_hash,omitempty"`
 	ActivationHeight   uint64 `protobuf:"varint,7,opt,name=activation_height,json=activationHeight,proto3" json:"activation_height,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The encoded active protocol version with its first height, and their ICS-23 proof under the protocol_root of header.
+	// Both are empty unless they were requested and the gateway has them for that header. GetStateProof has them too.
+	Upgrade       []byte `protobuf:"bytes,8,opt,name=upgrade,proto3" json:"upgrade,omitempty"`
+	UpgradeProof  []byte `protobuf:"bytes,9,opt,name=upgrade_proof,json=upgradeProof,proto3" json:"upgrade_proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LedgerTip) Reset() {
@@ -290,6 +303,20 @@ func (x *LedgerTip) GetActivationHeight() uint64 {
 		return x.ActivationHeight
 	}
 	return 0
+}
+
+func (x *LedgerTip) GetUpgrade() []byte {
+	if x != nil {
+		return x.Upgrade
+	}
+	return nil
+}
+
+func (x *LedgerTip) GetUpgradeProof() []byte {
+	if x != nil {
+		return x.UpgradeProof
+	}
+	return nil
 }
 
 type ConfirmSubmissionsRequest struct {
@@ -1505,13 +1532,14 @@ var File_proofrelay_v1_gateway_proto protoreflect.FileDescriptor
 
 const file_proofrelay_v1_gateway_proto_rawDesc = "" +
 	"\n" +
-	"\x1bproofrelay/v1/gateway.proto\x12\rproofrelay.v1\x1a\x1aproofrelay/v1/ledger.proto\"1\n" +
+	"\x1bproofrelay/v1/gateway.proto\x12\rproofrelay.v1\x1a\x1aproofrelay/v1/ledger.proto\"]\n" +
 	"\x0eGetTipsRequest\x12\x1f\n" +
 	"\vomit_proofs\x18\x01 \x01(\bR\n" +
-	"omitProofs\"\x8a\x01\n" +
+	"omitProofs\x12*\n" +
+	"\x11upgrade_ledger_id\x18\x02 \x01(\tR\x0fupgradeLedgerId\"\x8a\x01\n" +
 	"\x0fGetTipsResponse\x12,\n" +
 	"\x04tips\x18\x01 \x03(\v2\x18.proofrelay.v1.LedgerTipR\x04tips\x12I\n" +
-	"\rconfirmations\x18\x02 \x03(\v2#.proofrelay.v1.OperatorConfirmationR\rconfirmations\"\x82\x02\n" +
+	"\rconfirmations\x18\x02 \x03(\v2#.proofrelay.v1.OperatorConfirmationR\rconfirmations\"\xc1\x02\n" +
 	"\tLedgerTip\x12\x1b\n" +
 	"\tledger_id\x18\x01 \x01(\tR\bledgerId\x12\x16\n" +
 	"\x06header\x18\x02 \x01(\fR\x06header\x12\x1e\n" +
@@ -1521,7 +1549,9 @@ const file_proofrelay_v1_gateway_proto_rawDesc = "" +
 	"\x10parameters_proof\x18\x04 \x01(\fR\x0fparametersProof\x12\x16\n" +
 	"\x06height\x18\x05 \x01(\x04R\x06height\x120\n" +
 	"\x14next_validators_hash\x18\x06 \x01(\fR\x12nextValidatorsHash\x12+\n" +
-	"\x11activation_height\x18\a \x01(\x04R\x10activationHeight\"a\n" +
+	"\x11activation_height\x18\a \x01(\x04R\x10activationHeight\x12\x18\n" +
+	"\aupgrade\x18\b \x01(\fR\aupgrade\x12#\n" +
+	"\rupgrade_proof\x18\t \x01(\fR\fupgradeProof\"a\n" +
 	"\x19ConfirmSubmissionsRequest\x12D\n" +
 	"\vsubmissions\x18\x01 \x03(\v2\".proofrelay.v1.ForwardedSubmissionR\vsubmissions\"r\n" +
 	"\x13ForwardedSubmission\x12\x1b\n" +

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/url"
 	"sync"
 	"time"
 
@@ -106,6 +107,8 @@ func encodeInURL(request *proofrelayv1.WalletRequest) string {
 		return ""
 	case request.GetGetTips().GetOmitProofs():
 		return "?tips=claims"
+	case request.GetGetTips().GetUpgradeLedgerId() != "":
+		return "?tips=proofs&upgrade=" + url.QueryEscape(request.GetGetTips().GetUpgradeLedgerId())
 	default:
 		return "?tips=proofs"
 	}

@@ -90,3 +90,15 @@ func (l *Ledger) findRecord(ctx context.Context, height uint64, sender protocol.
 	}
 	return nil, err
 }
+
+// ProveUpgradeAt returns the value of protocol.BuildVersionKey after the block at height, with its proof. Both are nil if
+// the upstreams are past that block or slow, since a wallet must not wait for what it can also request by itself.
+func (l *Ledger) ProveUpgradeAt(ctx context.Context, height uint64) (value, proof []byte) {
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	state, err := l.proveSharedState(ctx, protocol.BuildVersionKey(), height)
+	if err != nil || state.Header.Height() != height || state.Value == nil {
+		return nil, nil
+	}
+	return state.Value, state.Proof
+}

@@ -63,6 +63,9 @@ func (g *Gateway) GetTips(
 	var failures error
 	for _, ledger := range g.ledgers {
 		if tip, err := describeTip(ctx, ledger, request.Msg.GetOmitProofs()); err == nil {
+			if ledger.ID() == request.Msg.GetUpgradeLedgerId() && len(tip.GetHeader()) > 0 {
+				tip.Upgrade, tip.UpgradeProof = ledger.ProveUpgradeAt(ctx, tip.GetHeight())
+			}
 			response.Tips = append(response.Tips, tip)
 		} else {
 			failures = errors.Join(failures, err)

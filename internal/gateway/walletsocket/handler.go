@@ -123,7 +123,7 @@ func (h *Handler) openSocket(writer http.ResponseWriter, request *http.Request, 
 	buffers.Writer.Reset(s.outbox)
 	_, _, _, err = ws.UpgradeHTTP(request, hijackedWriter{ResponseWriter: writer, connection: connection, buffers: buffers})
 	if tips := query.Get("tips"); err == nil && tips != "" {
-		response, err := s.getTips(&proofrelayv1.GetTipsRequest{OmitProofs: tips == "claims"})
+		response, err := s.getTips(&proofrelayv1.GetTipsRequest{OmitProofs: tips == "claims", UpgradeLedgerId: query.Get("upgrade")})
 		s.sendResult(0, response, err)
 	}
 	s.outbox.writeQueued()

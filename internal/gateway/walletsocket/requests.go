@@ -61,7 +61,7 @@ func answerRequest[Query any](s *socket, requestID uint32, query Query, handle f
 // answerTips answers and writes on the reader's goroutine if that needs no validator. Waking another thread costs more
 // than such an answer.
 func (s *socket) answerTips(requestID uint32, query *proofrelayv1.GetTipsRequest) {
-	if !s.Ledgers[0].HasTipParameters() || !s.Ledgers[1].HasTipParameters() {
+	if !s.Ledgers[0].HasTipParameters() || !s.Ledgers[1].HasTipParameters() || query.GetUpgradeLedgerId() != "" {
 		answerRequest(s, requestID, query, s.getTips)
 		return
 	}
