@@ -3,18 +3,22 @@ import { checkInbound } from "./decline.ts";
 import { DepositFollower, type DepositPage, type FollowOptions } from "./deposits.ts";
 import { Endpoint } from "./endpoint.ts";
 import { EndpointPool } from "./endpoints.ts";
-import { RejectionError, sanitizeText } from "./errors.ts";
-import { formatAddress, parseAddress, type Signer } from "./keys.ts";
+import { PaymentConflictError, RejectionError, sanitizeText, UnavailableError } from "./errors.ts";
+import { formatAddress, getAddress, parseAddress, type Signer } from "./keys.ts";
 import { Ledger } from "./ledger.ts";
 import { Lookup } from "./lookup.ts";
 import { type Network, parseGatewayOperators, parseUrls, selectRoute } from "./network.ts";
+import { completePayment } from "./pay.ts";
+import { derivePaymentId } from "./payment-id.ts";
+import { findPayment, getPaymentStatus, type Intent, type LedgerPair, PaymentWaiter } from "./payment-wait.ts";
 import type { WebSocketClass } from "./socket.ts";
 import { type Denom, verifyBalances } from "./state.ts";
-import type { Status } from "./status.ts";
+import type { Status, UnusedId } from "./status.ts";
 import { computeTimeoutHeight, estimateTip, MAX_TIMEOUT_MS } from "./timeout.ts";
-import { decodeTransaction, MAX_SEQUENCED_VALIDITY_MS, MAX_VALIDITY_MS, type SignedTransaction, signTransaction, type UnsignedTransaction } from "./transaction.ts";
+import { decodeTransaction, MAX_SEQUENCED_VALIDITY_MS, MAX_VALIDITY_MS, parseReceiver, signCancel, type SignedTransaction, signTransaction, type UnsignedTransaction } from "./transaction.ts";
 import { parseBytes } from "./transport.ts";
-import { Waiter, type WaitOptions } from "./wait.ts";
+import { computeLeastFee, type UnusualOptions } from "./unusual.ts";
+import { checkWaitOptions, Waiter, type WaitOptions } from "./wait.ts";
 
 const DEFAULT_VALIDITY_MS = 120_000;
 const DEFAULT_TIMEOUT_MS = 600_000;
@@ -38,14 +42,16 @@ export interface CallOptions {
   signal?: AbortSignal;
 }
 
-export interface PaymentRequest {
+export interface PaymentRequest extends UnusualOptions {
+  /** The caller's exact identifier, such as a withdrawal's UUID. The paying ledger executes at most one transaction per signer and id. */
+  id?: string;
   /** Its prefix selects the ledger that credits the payment. */
   receiver: string;
   /** The token's name on the paying ledger. */
   denom: string;
   /** In base units. */
   amount: bigint;
-  /** Paid on top of amount. By default the denom's minimum fee. */
+  /** Paid on top of amount. By default the denom's minimum fee, or twice that with an id. */
   fee?: bigint;
   memo?: string;
   /** How long a block can execute the transaction: by default 2 minutes, and at most 5, or 5 days with a sequence. */
@@ -59,6 +65,22 @@ export interface TransferRequest extends PaymentRequest {
   channelId?: bigint;
   /** How long the transfer can be credited before it becomes refundable: by default 10 minutes, and at most 30 days. */
   timeoutMs?: number;
+}
+
+export interface PayRequest extends TransferRequest {
+  /** The ledger that pays. The payment is a send if the receiver is on it. Each ledger has its own IDs. */
+  ledgerId: string;
+  id: string;
+}
+
+export interface CancelRequest extends UnusualOptions {
+  /** These two are those of the payment. */
+  ledgerId: string;
+  id: string;
+  /** Any denom of the ledger. */
+  feeDenom: string;
+  /** Paid only if the cancel uses the ID. By default twice the denom's minimum fee. */
+  fee?: bigint;
 }
 
 export interface Balances {
@@ -90,9 +112,21 @@ export class Client {
     });
   }
 
-  /** Returns the proven denoms of a ledger, with their minimum fees. */
+  /**
+   * Returns the proven denoms of a ledger, with their minimum fees. A voucher has the symbol and decimals of its home
+   * ledger, and no symbol while that is unreachable, so that one amount never has two display values.
+   */
   async getDenoms(ledgerId: string, { signal }: CallOptions = {}): Promise<Denom[]> {
-    return (await selectRoute(this.#ledgers, ledgerId)[0].getTip({ signal })).value;
+    const [ledger, other] = selectRoute(this.#ledgers, ledgerId);
+    const otherTip = other.getTip({ signal }).catch((error: unknown) => {
+      if (!(error instanceof UnavailableError)) throw error;
+    });
+    const [tip, homeTip] = await Promise.all([ledger.getTip({ signal }), otherTip]);
+    return tip.value.map((denom) => {
+      if (!denom.name.startsWith(`${other.id}/`)) return denom;
+      const home = homeTip?.value.find(({ name }) => `${other.id}/${name}` === denom.name);
+      return { ...denom, symbol: home?.symbol ?? "", decimals: home?.decimals ?? 0 };
+    });
   }
 
   /** Returns proven balances that reflect every transfer that this client has seen. */
@@ -127,6 +161,54 @@ export class Client {
     return new DepositFollower(selectRoute(this.#ledgers, ledgerId), address).followPages(options);
   }
 
+  /**
+   * Makes the payment request.id at most once, however often and from however many processes it is called. It signs and
+   * submits, signs again after an expiry, and waits through outages. A call with a higher fee speeds up a pending payment.
+   *
+   * It returns the proven status of the one transaction that used the ID, which may be an earlier call's. Check its
+   * state: `cancelled` and `refunded` are final, and paying again then takes a new ID. Of the errors, only
+   * PaymentConflictError and UsedInGenesisError are final. After any other, the payment may have executed or still
+   * execute, so repeat the call or call cancelPayment.
+   */
+  async pay(signer: Signer, { ...request }: PayRequest, options: WaitOptions = {}): Promise<Status> {
+    checkWaitOptions(options);
+    const ledgers = selectRoute(this.#ledgers, request.ledgerId);
+    const isSend = parseAddress(request.receiver).ledgerId === request.ledgerId;
+    if (isSend && request.channelId) throw new RejectionError("invalid_field", `channelId is ${request.channelId}, but a payment within ${request.ledgerId} has no channel`);
+    const { id: receiverLedgerId } = ledgers[isSend ? 0 : 1];
+    const receiver = formatAddress(receiverLedgerId, parseReceiver(request, receiverLedgerId));
+    const content = { receiver, denom: request.denom, amount: request.amount, memo: request.memo ?? "", channelId: isSend ? undefined : (request.channelId ?? 0n) };
+    const signPayment = () => (isSend ? this.signSend(signer, request, options) : this.signTransfer(signer, request, options));
+    return completePayment(ledgers, { ...describeId(signer, request), content, hasFixedFee: request.fee !== undefined, signTransaction: signPayment }, options);
+  }
+
+  /**
+   * Uses request.id for a transaction that pays nobody, unless a payment uses it first. It returns the status of whichever
+   * did: `cancelled`, or else the current state of the payment. Its errors are those of pay, except PaymentConflictError.
+   */
+  async cancelPayment(signer: Signer, { ...request }: CancelRequest, options: Omit<WaitOptions, "until"> = {}): Promise<Status> {
+    const cancel = { ...describeId(signer, request), hasFixedFee: request.fee !== undefined, signTransaction: () => this.signCancel(signer, request, options) };
+    return completePayment(selectRoute(this.#ledgers, request.ledgerId), cancel, { ...options, until: "saved" }).catch((error: unknown) => {
+      if (!(error instanceof PaymentConflictError)) throw error;
+      return error.winner;
+    });
+  }
+
+  /** Returns the proven status of the transaction of sender that used id, or `unused`. Only cancelPayment rules out a later payment. */
+  async findPayment(sender: string, id: string, { signal }: CallOptions = {}): Promise<Status | UnusedId> {
+    const { ledgerId, address } = parseAddress(sender);
+    const ledgers = selectRoute(this.#ledgers, ledgerId);
+    const intent = { sender: formatAddress(ledgerId, address), paymentId: derivePaymentId(id) };
+    return (await Promise.all([findPayment(ledgers, intent, signal), ledgers[0].payments.checkActivation(signal)]))[0];
+  }
+
+  /** Signs the transaction of cancelPayment. It submits nothing. */
+  async signCancel(signer: Signer, request: CancelRequest, { signal }: CallOptions = {}): Promise<SignedTransaction> {
+    const { ledgerId, id, feeDenom, fee, confirmUnusual } = request;
+    const envelope = await buildEnvelope(selectRoute(this.#ledgers, ledgerId)[0], { id, denom: feeDenom, fee, confirmUnusual }, signal);
+    return signCancel(this.#network, signer, { ...envelope, id, feeDenom });
+  }
+
   /** Signs a transfer to the receiver's ledger from the other one, unless that ledger's parameters would decline it. It submits nothing. */
   async signTransfer(signer: Signer, request: TransferRequest, { signal }: CallOptions = {}): Promise<SignedTransaction> {
     const [destination, source] = selectRoute(this.#ledgers, parseAddress(request.receiver).ledgerId);
@@ -145,31 +227,50 @@ export class Client {
 
   /**
    * Submits a transaction and waits as wait does. Repeating the call never pays twice. A RejectionError is not
-   * final: sign a replacement only once wait gives `not_included`.
+   * final: without an id, sign a replacement only once wait gives `not_included`.
    */
   async submitAndWait({ encoded }: Pick<SignedTransaction, "encoded">, options: WaitOptions = {}): Promise<Status> {
-    return new Waiter(this.#createLookup({ encoded }), options, encoded).run();
+    return this.#runWait({ encoded }, options, true);
   }
 
-  /** Returns at options.until or at a final state, which the caller must check. It throws HistoryPrunedError if none can be proven. */
+  /**
+   * Returns at options.until or at a final state, which the caller must check. It throws HistoryPrunedError if none can be
+   * proven. If signed bytes lose their payment ID, it follows the winner, or throws PaymentConflictError.
+   */
   async wait(transaction: TransactionReference, options: WaitOptions = {}): Promise<Status> {
-    return new Waiter(this.#createLookup(transaction), options).run();
+    return this.#runWait(transaction, options, false);
   }
 
   /** Returns the most advanced state that the endpoints prove. `unknown` does not mean that the transaction failed. */
   async getStatus(transaction: TransactionReference, { signal }: CallOptions = {}): Promise<Status> {
-    return this.#createLookup(transaction).getStatus(signal);
+    const [ledgers, target] = this.#parseReference(transaction);
+    return hasPaymentId(target) ? getPaymentStatus(ledgers, target, signal) : new Lookup(ledgers, target).getStatus(signal);
   }
 
-  #createLookup(reference: TransactionReference): Lookup {
+  #runWait(reference: TransactionReference, options: WaitOptions, isSubmitting: boolean): Promise<Status> {
+    checkWaitOptions(options);
+    const [ledgers, target] = this.#parseReference(reference);
+    if (hasPaymentId(target)) return new PaymentWaiter(ledgers, target, options).followTransaction(target, isSubmitting);
+    return new Waiter(new Lookup(ledgers, target), options, isSubmitting && typeof target !== "string" ? target.encoded : undefined).run();
+  }
+
+  #parseReference(reference: TransactionReference): [LedgerPair, SignedTransaction | string] {
     if ("encoded" in reference) {
       const transaction = decodeTransaction(this.#network, reference.encoded);
-      return new Lookup(selectRoute(this.#ledgers, transaction.ledgerId), transaction);
+      return [selectRoute(this.#ledgers, transaction.ledgerId), transaction];
     }
     const id = reference.id.trim().toLowerCase();
     if (!/^[0-9a-f]{64}$/.test(id)) throw new RejectionError("invalid_field", `id is "${sanitizeText(id)}", expected 64 hexadecimal digits`);
-    return new Lookup(selectRoute(this.#ledgers, reference.ledgerId), id);
+    return [selectRoute(this.#ledgers, reference.ledgerId), id];
   }
+}
+
+function hasPaymentId(target: SignedTransaction | string): target is SignedTransaction & Intent {
+  return typeof target !== "string" && target.paymentId !== undefined;
+}
+
+function describeId({ publicKey }: Signer, { ledgerId, id }: PayRequest | CancelRequest): Intent {
+  return { sender: getAddress(ledgerId, publicKey), paymentId: derivePaymentId(id) };
 }
 
 function countBlocks({ config }: Ledger, field: string, durationMs: number, maxDurationMs: number): bigint {
@@ -181,14 +282,23 @@ function countBlocks({ config }: Ledger, field: string, durationMs: number, maxD
 
 async function buildPayment(source: Ledger, request: PaymentRequest, signal?: AbortSignal): Promise<UnsignedTransaction> {
   const { receiver, denom, amount, memo } = request;
+  return { ...(await buildEnvelope(source, request, signal)), receiver, denom, amount, memo };
+}
+
+/** Returns the fields that a payment shares with a cancel. */
+async function buildEnvelope(source: Ledger, request: Omit<PaymentRequest, "receiver" | "amount">, signal?: AbortSignal) {
+  const { id, denom, confirmUnusual } = request;
   const maxValidityMs = request.sequence === undefined ? MAX_VALIDITY_MS : MAX_SEQUENCED_VALIDITY_MS;
   const validityBlocks = countBlocks(source, "validityMs", request.validityMs ?? DEFAULT_VALIDITY_MS, maxValidityMs);
-  const tip = await source.getSigningTip(typeof request.fee === "bigint" ? undefined : denom, signal);
+  const defaultFeeDenom = typeof request.fee === "bigint" ? undefined : denom;
+  const [tip] = await Promise.all([source.getSigningTip(defaultFeeDenom, signal), id === undefined || source.payments.checkActivation(signal)]);
   const listed = tip.value.find(({ name }) => name === denom);
   if (!listed) {
     const names = tip.value.map(({ name }) => name).join(", ");
     throw new RejectionError("unknown_denom", `denom is "${sanitizeText(denom)}", but the paying ledger ${source.id} has ${names}`);
   }
   const sequence = request.sequence === undefined ? undefined : { number: request.sequence, validFromHeight: tip.height };
-  return { ledgerId: source.id, validUntilHeight: tip.height + validityBlocks, sequence, receiver, denom, amount, memo, fee: request.fee ?? listed.minimumFee };
+  const { minimumFee } = listed;
+  const fee = request.fee ?? computeLeastFee(minimumFee, id !== undefined);
+  return { ledgerId: source.id, validUntilHeight: tip.height + validityBlocks, id, sequence, fee, minimumFee, confirmUnusual };
 }

@@ -1,3 +1,5 @@
+import type { Status } from "./status.ts";
+
 /** A header, a proof or a response is malformed or does not verify. */
 export class InvalidProofError extends Error {
   override name = "InvalidProofError";
@@ -64,6 +66,26 @@ export class RejectionError extends Error {
     super(`${code}: ${message}`);
     this.code = code;
   }
+}
+
+export function hasCode(error: unknown, code: string): boolean {
+  return error instanceof RejectionError && error.code === code;
+}
+
+/** A payment with another kind, channel, receiver, denom, amount or memo has used the payment ID. That is proven and final. */
+export class PaymentConflictError extends Error {
+  override name = "PaymentConflictError";
+  readonly winner: Status;
+
+  constructor(winner: Status) {
+    super(`the payment ID was used by a different payment, transaction ${winner.id}`);
+    this.winner = winner;
+  }
+}
+
+/** The network's genesis lists the payment ID as used. No block proves its payment, and no transaction can use the ID. */
+export class UsedInGenesisError extends Error {
+  override name = "UsedInGenesisError";
 }
 
 /** Makes an endpoint's text safe to log. */

@@ -33,6 +33,7 @@ export interface Trailer {
 
 /** Until verifyHeader succeeds, none of it can be trusted. */
 export interface Header {
+  encoded: Uint8Array;
   height: bigint;
   validatorsHash: string;
   nextValidatorsHash: string;
@@ -60,6 +61,7 @@ export function decodeHeader(encoded: Uint8Array): Header {
     const fromTrailer = reader.remaining;
     const readValidator = () => ({ publicKey: hex.encode(reader.readFixed(PUBLIC_KEY_SIZE)), power: reader.readUint() });
     return {
+      encoded,
       height: consensus.getInteger(HEADER.height),
       validatorsHash: hex.encode(decodeWhole(consensus.getBytes(HEADER.validatorsHash), (field) => field.readHash())),
       nextValidatorsHash: hex.encode(decodeWhole(consensus.getBytes(HEADER.nextValidatorsHash), (field) => field.readHash())),

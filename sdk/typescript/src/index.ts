@@ -1,11 +1,12 @@
-export { type Balances, type CallOptions, Client, type ClientOptions, type PaymentRequest, type TransferRequest } from "./client.ts";
+export { type Balances, type CallOptions, type CancelRequest, Client, type ClientOptions, type PaymentRequest, type PayRequest, type TransferRequest } from "./client.ts";
 export type { Deposit, DepositPage, FollowOptions } from "./deposits.ts";
-export { HistoryPrunedError, InvalidProofError, RejectionError, UnavailableError } from "./errors.ts";
+export { HistoryPrunedError, InvalidProofError, PaymentConflictError, RejectionError, UnavailableError, UsedInGenesisError } from "./errors.ts";
 export { createSigner, generateSeed, getAddress, parseKeyFile, type Signer } from "./keys.ts";
 export { type LedgerConfig, type Network, parseNetwork } from "./network.ts";
+export { derivePaymentId, type PaymentContent } from "./payment-id.ts";
 export { type SigningSet, type VerifiedProof, verifyProofFile } from "./proof-file.ts";
 export { type Denom, formatAmount } from "./state.ts";
-export type { Decline, DeclineCause, Milestone, ProvenPayment, State, Status } from "./status.ts";
-export { decodeTransaction, type SignedTransaction, signTransaction, type UnsignedTransaction } from "./transaction.ts";
+export type { Decline, DeclineCause, Milestone, ProvenCancel, ProvenPayment, State, Status, UnusedId } from "./status.ts";
+export { decodeTransaction, signCancel, type SignedTransaction, signTransaction, type UnsignedCancel, type UnsignedTransaction } from "./transaction.ts";
 export type { Validator } from "./validators.ts";
 export type { WaitOptions } from "./wait.ts";

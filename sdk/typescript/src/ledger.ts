@@ -8,14 +8,15 @@
 import { base64, hex } from "@scure/base";
 import { type RetryOptions, retryQuery } from "./backoff.ts";
 import { BlockHashes } from "./block-hash.ts";
-import { MAX_HEADER_SIZE, requireValid } from "./codec.ts";
+import { computeHash, MAX_HEADER_SIZE, requireValid } from "./codec.ts";
 import type { Endpoint } from "./endpoint.ts";
 import type { EndpointPool } from "./endpoints.ts";
 import { isCertainOverload, LagError, UnavailableError } from "./errors.ts";
 import { computeBlockHash, decodeHeader, getCommitTime, requireVersion2, type TrustedHeader, verifyHeader } from "./header.ts";
 import { getNextSlotTime, type LedgerConfig } from "./network.ts";
+import { PaymentFinder } from "./payment-finder.ts";
 import { KnownSets, SetChain } from "./set-chain.ts";
-import { buildSequenceKey, type Denom, verifyDenoms, verifyOptionalEntry, verifySequence } from "./state.ts";
+import { type ActiveVersion, buildSequenceKey, type Denom, verifyDenoms, verifyOptionalEntry, verifySequence, verifyVersion, VERSION_KEY } from "./state.ts";
 import { runWithTimeout } from "./timers.ts";
 import { type Fields, parseBytes, parseList } from "./transport.ts";
 import { type Claim, ClaimTracker, CONFIRMATION_LIFETIME_MS } from "./trust.ts";
@@ -26,6 +27,7 @@ import { SequencedWaits } from "./wait-sequence.ts";
 /** Lets a burst of signing share one request. */
 const MAX_TIP_AGE_MS = 500;
 const MAX_CHANGES_PER_PAGE = 64;
+const MAX_CACHED_HEADERS = 1024;
 /** A gateway is busiest just after it has pushed a block's credits. */
 const WATCHED_GATEWAY_TIMEOUT_MS = 3000;
 
@@ -35,6 +37,7 @@ export class Ledger {
   readonly config: LedgerConfig;
   readonly pool: EndpointPool;
   readonly sequencedWaits: SequencedWaits;
+  readonly payments = new PaymentFinder(this);
   /** The latest proven list. Denoms are only appended, so its names stay valid. */
   denoms: Denom[] = [];
   /** Where the latest wait ended, until a query has used it. */
@@ -42,6 +45,8 @@ export class Ledger {
   readonly #sets: KnownSets;
   readonly #blockHashes: BlockHashes;
   readonly #claims: ClaimTracker;
+  /** The signers of recently verified headers, by the hash of all their bytes. Concurrent calls get the same few headers. */
+  readonly #votersByHeader = new Map<string, string[]>();
   /** When a quorum was last asked for its latest state. */
   #quorumTime = -Infinity;
   #verifiedHeight = 0n;
@@ -64,7 +69,11 @@ export class Ledger {
 
   /** Checks the first step, and returns the signers. */
   async #verifySignatures(endpoint: Endpoint, header: TrustedHeader, signal?: AbortSignal): Promise<string[]> {
-    const voters = verifyHeader(header, this.config, await this.#downloadSet(endpoint, header.validatorsHash, signal));
+    const signers = await this.#downloadSet(endpoint, header.validatorsHash, signal);
+    const cacheKey = hex.encode(computeHash(header.encoded));
+    const voters = this.#votersByHeader.get(cacheKey) ?? verifyHeader(header, this.config, signers);
+    if (this.#votersByHeader.size === MAX_CACHED_HEADERS) this.#votersByHeader.clear();
+    this.#votersByHeader.set(cacheKey, voters);
     this.#sets.recordChange(header);
     this.#reachableEndpoint = endpoint;
     return voters;
@@ -83,8 +92,12 @@ export class Ledger {
 
   /** Reports whether publicKeys hold more than a third of the set that a quorum of endpoints calls current. */
   async includesHonestValidator(endpoint: Endpoint, publicKeys: string[], signal?: AbortSignal): Promise<boolean> {
-    const { validatorsHash } = await this.confirmCurrentSet(signal);
-    return (await this.#downloadSet(endpoint, validatorsHash, signal)).exceedsThirds(1n, publicKeys);
+    return (await this.getCurrentSet(endpoint, signal)).exceedsThirds(1n, publicKeys);
+  }
+
+  /** Returns the members of the set of confirmCurrentSet. Unknown set changes are downloaded from endpoint. */
+  async getCurrentSet(endpoint: Endpoint, signal?: AbortSignal): Promise<ValidatorSet> {
+    return this.#downloadSet(endpoint, (await this.confirmCurrentSet(signal)).validatorsHash, signal);
   }
 
   /** Returns the set that a quorum calls current. It sends no request while recent tips confirm one. */
@@ -134,20 +147,24 @@ export class Ledger {
    * of defaultFeeDenom, which is undefined if the caller chooses the fee.
    */
   async getSigningTip(defaultFeeDenom: string | undefined, signal?: AbortSignal): Promise<{ height: bigint; value: Denom[] }> {
-    try {
-      return await this.getTip({ signal });
-    } catch (error) {
-      const endpoint = this.#reachableEndpoint;
-      if (!(error instanceof UnavailableError) || isCertainOverload(error) || !endpoint) throw error;
-      const tip = await this.#getUnconfirmedTip(endpoint, signal).catch(() => {
-        signal?.throwIfAborted();
-        this.#reachableEndpoint = undefined;
-        throw error;
-      });
+    return this.getTip({ signal }).catch(async (error: unknown) => {
+      const tip = await this.#queryUnconfirmed(error, (endpoint) => this.#requestTip(endpoint), verifyTipDenoms, signal);
       const listed = tip.value.find(({ name }) => name === defaultFeeDenom);
       if (listed && listed.minimumFee > this.#getKnownFee(listed.name)) throw error;
       return tip;
-    }
+    });
+  }
+
+  /** Returns the protocol version at a height that a quorum gives during the call. */
+  getVersion(signal?: AbortSignal): Promise<{ height: bigint; value: ActiveVersion }> {
+    return this.#queryState(VERSION_KEY, verifyVersion, signal);
+  }
+
+  /** Is getVersion with the evidence of getSigningTip. */
+  getSigningVersion(signal?: AbortSignal): Promise<{ height: bigint; value: ActiveVersion }> {
+    const request = (endpoint: Endpoint) => endpoint.callLedger(this.id, "GetStateProof", { key: base64.encode(VERSION_KEY) }, { signal });
+    const verifyValue = ({ trailer }: TrustedHeader, { value, proof }: Fields) => verifyVersion(trailer.protocolRoot, parseBytes(value), parseBytes(proof));
+    return this.getVersion(signal).catch((error: unknown) => this.#queryUnconfirmed(error, request, verifyValue, signal));
   }
 
   /** Returns the last confirmed minimum fee of denom, or else that of the network file, or 0. */
@@ -155,13 +172,27 @@ export class Ledger {
     return this.denoms.find(({ name }) => name === denom)?.minimumFee ?? this.config.minimumFees?.get(denom) ?? 0n;
   }
 
-  async #getUnconfirmedTip(endpoint: Endpoint, signal?: AbortSignal): Promise<{ height: bigint; value: Denom[] }> {
-    const response = await this.#requestTip(endpoint);
-    const header = decodeHeader(parseBytes(response.header));
-    requireVersion2(header);
-    requireValid(header.height >= this.#verifiedHeight, `height is ${header.height}, expected at least the verified ${this.#verifiedHeight}`);
-    await this.#verifySignatures(endpoint, header, signal);
-    return { height: header.height, value: verifyTipDenoms(header, response) };
+  /** Returns one endpoint's answer after a quorum has failed with quorumError, or else throws that. It checks only the first step. */
+  async #queryUnconfirmed<Value>(
+    quorumError: unknown,
+    request: (endpoint: Endpoint) => Promise<Fields>,
+    verifyValue: (header: TrustedHeader, response: Fields) => Value,
+    signal?: AbortSignal,
+  ): Promise<{ height: bigint; value: Value }> {
+    const endpoint = this.#reachableEndpoint;
+    if (!(quorumError instanceof UnavailableError) || isCertainOverload(quorumError) || !endpoint) throw quorumError;
+    try {
+      const response = await request(endpoint);
+      const header = decodeHeader(parseBytes(response.header));
+      requireVersion2(header);
+      requireValid(header.height >= this.#verifiedHeight, `height is ${header.height}, expected at least the verified ${this.#verifiedHeight}`);
+      await this.#verifySignatures(endpoint, header, signal);
+      return { height: header.height, value: verifyValue(header, response) };
+    } catch {
+      signal?.throwIfAborted();
+      this.#reachableEndpoint = undefined;
+      throw quorumError;
+    }
   }
 
   #requestTip(endpoint: Endpoint): Promise<Fields> {

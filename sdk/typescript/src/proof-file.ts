@@ -1,9 +1,10 @@
-import { decodeWhole } from "./codec.ts";
+import { decodeWhole, Reader, requireValid } from "./codec.ts";
 import { decodeHeader, verifyHeader } from "./header.ts";
 import { type Network, selectRoute } from "./network.ts";
+import { addRecord, readPaymentRecord } from "./payment-id.ts";
 import { KnownSets, MAX_SET_CHANGES, SetChain } from "./set-chain.ts";
 import type { Milestone, Status } from "./status.ts";
-import { readTransferProof } from "./transfer-proof.ts";
+import { EVENT, readEntry, readTransferProof } from "./transfer-proof.ts";
 import type { Validator } from "./validators.ts";
 
 /** The validator set that signed one block. */
@@ -19,14 +20,18 @@ export interface VerifiedProof extends Status {
 
 /** Verifies a file of `proofrelay status ID --proof FILE` offline. The caller must check its ID or its payment. */
 export function verifyProofFile(network: Network, contents: Uint8Array): VerifiedProof {
-  const file = decodeWhole(contents, (reader) => {
-    const readChanges = () => reader.readList(MAX_SET_CHANGES, () => reader.readBytes());
-    reader.readFormat("PRF1");
-    return { ledgerId: reader.readString(), proof: reader.readBytes(), sourceChanges: readChanges(), destinationChanges: readChanges() };
-  });
+  const reader = new Reader(contents);
+  const readChanges = () => reader.readList(MAX_SET_CHANGES, () => reader.readBytes());
+  const hasRecord = new TextDecoder().decode(contents.subarray(0, 4)) === "PRF2";
+  reader.readFormat(hasRecord ? "PRF2" : "PRF1");
+  const file = { ledgerId: reader.readString(), proof: reader.readBytes(), sourceChanges: readChanges(), destinationChanges: readChanges() };
   const [source, destination] = selectRoute(network.ledgers, file.ledgerId);
   const route = { sourceId: source.id, destinationId: destination.id, destinationIntervalMs: destination.blockIntervalMs };
   const { status, headers } = readTransferProof(file.proof, route);
+  const record = decodeWhole(reader.remaining, (suffix) =>
+    hasRecord ? readPaymentRecord(readEntry(suffix, headers[0].header, EVENT.paymentsRecorded).entry, source.id) : undefined,
+  );
+  requireValid(!record || record.transactionId === status.id, `the payment record is not of transaction ${status.id}`);
   const signers = headers.map(({ ledgerId, header }) => {
     const sets = new KnownSets(ledgerId === source.id ? source : destination);
     const chain = new SetChain(sets);
@@ -39,5 +44,5 @@ export function verifyProofFile(network: Network, contents: Uint8Array): Verifie
     verifyHeader(header, sets.ledger, set);
     return { ledgerId, height: header.height, hash: set.hash, validators: set.members };
   });
-  return { ...status, signers };
+  return { ...(record ? addRecord(status, record) : status), signers };
 }

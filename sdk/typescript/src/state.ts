@@ -8,6 +8,7 @@ import { hashLeaf } from "./merkle.ts";
 import { Message } from "./protobuf.ts";
 
 export const PARAMETERS_KEY = Uint8Array.of(6);
+export const VERSION_KEY = Uint8Array.of(11);
 const COMMITMENT_KEY_PREFIX = 1;
 const SEQUENCE_KEY_PREFIX = 9;
 export const MAX_DENOMS = 256;
@@ -23,7 +24,7 @@ interface StateEntry {
 export interface Denom {
   name: string;
   minimumFee: bigint;
-  /** 10^decimals base units are 1 symbol. It may be empty. */
+  /** 10^decimals base units are 1 symbol. It may be empty. Client.getDenoms gives a voucher the values of its home ledger. */
   symbol: string;
   decimals: number;
   paused: boolean;
@@ -65,7 +66,7 @@ export function verifyEntry(protocolRoot: Uint8Array, entry: StateEntry, proof: 
   verifyExistence(protocolRoot, entry, decodeStateProof(proof, ICS23.exist));
 }
 
-/** Verifies that key lies between two adjacent entries, or below the first one. It cannot be above the last. */
+/** Verifies that key lies between two adjacent entries, below the first one or above the last. */
 function verifyAbsence(protocolRoot: Uint8Array, key: Uint8Array, proof: Uint8Array): void {
   const absence = decodeStateProof(proof, ICS23.nonexist);
   const verifyNeighbor = (fieldNumber: number) => {
@@ -73,6 +74,11 @@ function verifyAbsence(protocolRoot: Uint8Array, key: Uint8Array, proof: Uint8Ar
     const entry = { key: existence.getBytes(ICS23.key), value: existence.getBytes(ICS23.value) };
     return { key: hex.encode(entry.key), position: verifyExistence(protocolRoot, entry, existence) };
   };
+  if (absence.getBytes(ICS23.right).length === 0) {
+    const last = verifyNeighbor(ICS23.left);
+    requireValid(!last.position.includes("0") && last.key < hex.encode(key), "the proof's only neighbor is not the last entry, below the key");
+    return;
+  }
   const right = verifyNeighbor(ICS23.right);
   if (!right.position.includes("1") && hex.encode(key) < right.key) return;
   const left = verifyNeighbor(ICS23.left);
@@ -103,6 +109,18 @@ export function verifyOptionalEntry(protocolRoot: Uint8Array, entry: StateEntry,
 export function verifySequence(protocolRoot: Uint8Array, address: Uint8Array, value: Uint8Array, proof: Uint8Array): bigint {
   verifyOptionalEntry(protocolRoot, { key: buildSequenceKey(address), value }, proof);
   return value.length === 0 ? 0n : decodeWhole(value, (reader) => reader.readUint());
+}
+
+/** A ledger's protocol version. Both fields are 0 before version 3. */
+export interface ActiveVersion {
+  version: bigint;
+  firstHeight: bigint;
+}
+
+export function verifyVersion(protocolRoot: Uint8Array, value: Uint8Array, proof: Uint8Array): ActiveVersion {
+  verifyOptionalEntry(protocolRoot, { key: VERSION_KEY, value }, proof);
+  if (value.length === 0) return { version: 0n, firstHeight: 0n };
+  return decodeWhole(value, (reader) => ({ version: reader.readUint(), firstHeight: reader.readUint() }));
 }
 
 /** Returns the denoms of the encoded parameters, in the order of their indexes. */

@@ -8,11 +8,14 @@ const STATE_RANKS = {
   refunded: FINAL_RANK,
   executed: FINAL_RANK,
   not_included: FINAL_RANK,
+  cancelled: FINAL_RANK,
+  conflict: FINAL_RANK,
 };
 
 /**
  * A state that a transaction has reached. All but `unknown` and `pending` are proven. A later state may already
- * have followed `saved` or `credited`; the other proven ones are final.
+ * have followed `saved` or `credited`; the other proven ones are final. With `cancelled` a cancel has used the payment
+ * ID, and with `conflict`, which only getStatus gives, a different payment has.
  */
 export type State = keyof typeof STATE_RANKS;
 
@@ -36,6 +39,19 @@ export interface ProvenPayment {
   sequence?: bigint;
 }
 
+export interface ProvenCancel {
+  sender: string;
+  feeDenom: string;
+  fee: bigint;
+}
+
+/** A quorum attests that no block up to unusedHeight has used the ID. A transaction that is already signed still can. */
+export interface UnusedId {
+  state: "unused";
+  paymentId: string;
+  unusedHeight: bigint;
+}
+
 /** `out_of_order` means that an earlier transfer of the same ordered channel was not credited. */
 export type DeclineCause = "paused" | "unlisted" | "over_limit" | "out_of_order" | "unknown";
 
@@ -57,6 +73,12 @@ export interface Status {
   payment?: ProvenPayment;
   /** With `saved` or `refunded`: the destination has refused to credit the transfer. */
   declined?: Decline;
+  /** Set if the call had an id, or signed bytes with one. id is then that of whichever transaction used it. */
+  paymentId?: string;
+  /** With `cancelled`, if the cancel was found by its payment ID. */
+  cancel?: ProvenCancel;
+  /** With `conflict`: the payment that used the payment ID. */
+  winner?: Status;
 }
 
 /** Reports whether status has a later state than known, or adds a decline to the same state. */

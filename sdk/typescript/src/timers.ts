@@ -1,12 +1,24 @@
 import { OverloadError } from "./errors.ts";
 
+/** Concurrent calls share one event listener per signal, because Node.js warns about more than ten. */
+const abortCallbacks = new WeakMap<AbortSignal, Set<() => void>>();
+
 /** Calls abort once signal aborts, unless the returned function was called before. */
 export function onAbort(signal: AbortSignal | undefined, abort: (reason: unknown) => void): () => void {
   // AbortSignal.any would leak memory for a signal that outlives many calls.
-  const listener = () => abort(signal?.reason);
-  if (signal?.aborted) listener();
-  signal?.addEventListener("abort", listener);
-  return () => signal?.removeEventListener("abort", listener);
+  const callback = () => abort(signal?.reason);
+  if (signal?.aborted) callback();
+  if (!signal || signal.aborted) return () => undefined;
+  const callbacks = abortCallbacks.get(signal) ?? new Set();
+  if (callbacks.size === 0) signal.addEventListener("abort", runAbortCallbacks);
+  abortCallbacks.set(signal, callbacks.add(callback));
+  return () => {
+    if (callbacks.delete(callback) && callbacks.size === 0) signal.removeEventListener("abort", runAbortCallbacks);
+  };
+}
+
+function runAbortCallbacks(this: AbortSignal): void {
+  abortCallbacks.get(this)?.forEach((callback) => callback());
 }
 
 /** Resolves after durationMs, or throws the reason of signal. */

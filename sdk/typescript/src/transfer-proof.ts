@@ -6,11 +6,12 @@ import { findDeclineCause, INBOUND_HISTORY_KEY } from "./decline.ts";
 import { decodeHeader, getCommitTime, requireVersion2, type TrustedHeader } from "./header.ts";
 import { formatAddress } from "./keys.ts";
 import { computePathRoot, hashLeaf, type MerklePath, readPath } from "./merkle.ts";
+import { OPERATION_CANCEL } from "./payment-id.ts";
 import { verifyEntry } from "./state.ts";
 import type { Decline, ProvenPayment, State, Status } from "./status.ts";
 import { OPERATION_SEND, OPERATION_TRANSFER } from "./transaction.ts";
 
-export const EVENT = { transactionsIncluded: 1, batchSent: 2, batchReceived: 3, batchSettled: 4, sendsExecuted: 6, blockSummary: 7 };
+export const EVENT = { transactionsIncluded: 1, batchSent: 2, batchReceived: 3, batchSettled: 4, sendsExecuted: 6, blockSummary: 7, paymentsRecorded: 11 };
 
 interface LeafProof {
   leaf: Uint8Array;
@@ -46,7 +47,8 @@ export function readTransferProof(encoded: Uint8Array, route: Route & { destinat
     const inclusion = readEntry(reader, header, EVENT.transactionsIncluded).entry;
     const id = inclusion.readHash();
     const operation = inclusion.readByte();
-    const status: Status = { id: hex.encode(id), state: "executed", included: { ledgerId: route.sourceId, height: header.height } };
+    const state = operation === OPERATION_CANCEL ? "cancelled" : "executed";
+    const status: Status = { id: hex.encode(id), state, included: { ledgerId: route.sourceId, height: header.height } };
     const headers = [{ ledgerId: route.sourceId, header }];
     const hasPayment = operation === OPERATION_TRANSFER || operation === OPERATION_SEND;
     requireValid(reader.readBool() === hasPayment, `the presence of a payment does not match operation ${operation}`);
@@ -66,10 +68,10 @@ export function readTransferProof(encoded: Uint8Array, route: Route & { destinat
     status.payment = packet.payment;
     if (reader.readBool()) {
       const outcomeHeader = readHeader(reader);
-      const state = readOutcome(readEntry(reader, outcomeHeader, EVENT.batchReceived, EVENT.batchSettled), packet);
-      requireValid(state, `the outcome does not include packet ${packet.packetIndex}`);
-      const ledgerId = state === "credited" ? route.destinationId : route.sourceId;
-      status.state = state;
+      const outcome = readOutcome(readEntry(reader, outcomeHeader, EVENT.batchReceived, EVENT.batchSettled), packet);
+      requireValid(outcome, `the outcome does not include packet ${packet.packetIndex}`);
+      const ledgerId = outcome === "credited" ? route.destinationId : route.sourceId;
+      status.state = outcome;
       status.outcome = { ledgerId, height: outcomeHeader.height };
       headers.push({ ledgerId, header: outcomeHeader });
     }
@@ -111,7 +113,7 @@ function readLeafProof(reader: Reader): LeafProof {
 }
 
 /** Reads an entry_proof, and checks it under the entries_root of header. */
-function readEntry(reader: Reader, header: TrustedHeader, ...expectedKinds: number[]): { kind: number; entry: Reader } {
+export function readEntry(reader: Reader, header: TrustedHeader, ...expectedKinds: number[]): { kind: number; entry: Reader } {
   const kind = reader.readByte();
   requireValid(expectedKinds.includes(kind), `event has kind ${kind}, expected ${expectedKinds.join(" or ")}`);
   const { leaf, path } = readLeafProof(reader);

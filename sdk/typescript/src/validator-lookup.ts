@@ -7,6 +7,7 @@ import type { Endpoint } from "./endpoint.ts";
 import type { Answer } from "./endpoints.ts";
 import { MAX_EVENTS_SIZE, verifyBlockEvents } from "./events.ts";
 import type { Ledger } from "./ledger.ts";
+import { OPERATION_CANCEL } from "./payment-id.ts";
 import type { Status } from "./status.ts";
 import { OPERATION_SEND, OPERATION_TRANSFER } from "./transaction.ts";
 import { EVENT, type PacketLocation, readBatchHeader, readOutcome, readPacketFields, readPayment, type Route, skipPayment } from "./transfer-proof.ts";
@@ -22,7 +23,7 @@ function listBodies(events: Events, expectedKind: number): Reader[] {
 }
 
 /** Throws unless the verified events of a block show that it executed the transaction id. */
-export function findInclusion(events: Events, id: string, route: Route): Pick<Status, "payment"> & { location?: PacketLocation } {
+export function findInclusion(events: Events, id: string, route: Route): Partial<Pick<Status, "state" | "payment">> & { location?: PacketLocation } {
   const idBytes = hex.decode(id);
   for (const sends of listBodies(events, EVENT.sendsExecuted)) {
     for (let remainingCount = sends.readUint(); remainingCount > 0n; remainingCount--) {
@@ -38,7 +39,7 @@ export function findInclusion(events: Events, id: string, route: Route): Pick<St
       if (operation === OPERATION_TRANSFER) {
         const transfer = { streamId: entries.readUint(), batchIndex: entries.readUint(), packetIndex: Number(entries.readUint()), fee: entries.readAmount() };
         if (isMatch) return findPacket(events, transfer, route);
-      } else if (isMatch && operation !== OPERATION_SEND) return {};
+      } else if (isMatch && operation !== OPERATION_SEND) return operation === OPERATION_CANCEL ? { state: "cancelled" } : {};
       if (CHANNEL_OPERATIONS.includes(operation)) entries.readUint();
     }
   }

@@ -4,17 +4,18 @@ import { base64 } from "@scure/base";
 import type { Endpoint } from "./endpoint.ts";
 import { HistoryPrunedError, isCertainOverload, LagError, RejectionError, sanitizeText, toError, UnavailableError, UNTRUSTED_SET_HINT } from "./errors.ts";
 import { formatState, type Lookup } from "./lookup.ts";
+import { isPaymentIdClaim } from "./payment-id.ts";
 import { type Rejection, selectRejection } from "./rejections.ts";
 import { hasReached, isNewer, type Status } from "./status.ts";
-import { sleep } from "./timers.ts";
+import { onAbort, sleep } from "./timers.ts";
 import { MAX_VALIDITY_MS } from "./transaction.ts";
 import { type Fields, parseFields, parseUint } from "./transport.ts";
 import type { Stage } from "./wait-deadline.ts";
 import { type Transaction, UnprovenError, WaitRunner, type Watch } from "./wait-rule.ts";
 import type { SequencedTransaction } from "./wait-sequence.ts";
 
-/** These do not end a wait. An expired transaction is still proven to be executed or not included. */
-const NONFINAL_CODES = ["overloaded", "upgrade_pending", "expired"];
+/** These do not end a wait. An expired transaction is still proven to be executed or not included, and a payment ID to be used. */
+const NONFINAL_CODES = ["overloaded", "upgrade_pending", "expired", "payment_id_used", "payment_id_pending"];
 /** Validators also give these for an unexpired transaction that they have executed. */
 const POST_EXECUTION_CODES = ["wrong_sequence", "obsolete_version"];
 const VALIDATOR_POLL_INTERVAL_MS = 500;
@@ -29,12 +30,18 @@ export interface WaitOptions {
   onFailure?: (error: Error, gatewayUrl: string) => void;
 }
 
+export function checkWaitOptions({ until }: WaitOptions): void {
+  if (![undefined, "saved", "credited"].includes(until)) throw new RejectionError("invalid_field", `until is "${sanitizeText(until)}", expected saved or credited`);
+}
+
 export class Waiter implements Transaction<Endpoint, Status> {
   readonly #lookup: Lookup;
   readonly #options: WaitOptions;
   /** The transaction in base64, unless the waiter only observes. */
   readonly #transaction?: string;
   readonly #sequenced?: SequencedTransaction;
+  /** Is set if the transaction has a payment ID. It is called when an endpoint claims that another transaction has that ID. */
+  readonly #onPaymentIdClaim?: () => void;
   #status: Status;
   #copyReceiver?: Endpoint;
   #hasUnprovenClaim = false;
@@ -45,10 +52,8 @@ export class Waiter implements Transaction<Endpoint, Status> {
   /** The number of consecutive replacement watches at gateways that have not answered their probes. */
   #unansweredProbeCount = 0;
 
-  constructor(lookup: Lookup, options: WaitOptions, encoded?: Uint8Array) {
-    if (![undefined, "saved", "credited"].includes(options.until)) {
-      throw new RejectionError("invalid_field", `until is "${sanitizeText(options.until)}", expected saved or credited`);
-    }
+  constructor(lookup: Lookup, options: WaitOptions, encoded?: Uint8Array, onPaymentIdClaim?: () => void) {
+    this.#onPaymentIdClaim = onPaymentIdClaim;
     this.#lookup = lookup;
     this.#options = options;
     this.#transaction = encoded && base64.encode(encoded);
@@ -183,6 +188,12 @@ export class Waiter implements Transaction<Endpoint, Status> {
   }
 
   async #verifyUpdate(gateway: Endpoint, update: Fields, signal: AbortSignal): Promise<Status> {
+    if (this.#onPaymentIdClaim && isPaymentIdClaim(parseFields(update.rejection).code)) {
+      this.#onPaymentIdClaim();
+      // An immediate failover would only repeat the rejection, which is charged to the sender. If the claim is false, the
+      // watch is replaced like a silent one.
+      if (update.state === formatState("rejected") && !this.#status.included) await new Promise((resolve) => onAbort(signal, resolve));
+    }
     if (update.state === formatState("rejected")) throw new UnprovenError(`the gateway rejects the transaction: ${sanitizeText(parseFields(update.rejection).code)}`);
     return this.#lookup.verifyUpdate(gateway, update, signal);
   }
@@ -254,6 +265,7 @@ export class Waiter implements Transaction<Endpoint, Status> {
     const { rejection } = await endpoint.submitTransaction(this.#lookup.source.id, this.#transaction, signal);
     if (!rejection) return null;
     const { code, field, reason } = parseFields(rejection);
+    if (isPaymentIdClaim(code)) this.#onPaymentIdClaim?.();
     return { code: sanitizeText(code), field: sanitizeText(field), reason: sanitizeText(reason) };
   }
 }

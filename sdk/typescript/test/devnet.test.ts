@@ -2,8 +2,6 @@
 // the last two damage it.
 
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
-import { join } from "node:path";
 import { test } from "node:test";
 import { base64, hex } from "@scure/base";
 import { WebSocket } from "ws";
@@ -15,7 +13,7 @@ import { runInBrowser } from "./browser.ts";
 import { runOnMockClock } from "./clock.ts";
 import { createFakeSockets, type Faults, injectFaults, repeatChunk, streamUpdate } from "./faults.ts";
 import { forgeEmptyBalances, forgeNonInclusion } from "./forgery.ts";
-import { createProject, REPOSITORY_ROOT } from "./harness.ts";
+import { createProject } from "./harness.ts";
 
 await test("the installed package on a devnet", { timeout: 900_000 }, async (context) => {
   const project = await createProject(context, "--validators 4 --relayers 1 --gateways 4 --block-intervals 300ms,500ms");
@@ -38,13 +36,9 @@ await test("the installed package on a devnet", { timeout: 900_000 }, async (con
   const callGateway = (path: string, request: Record<string, string>) => callUnary(`${network.gateways[0]}/${path}`, request, { fetch });
   let paid: SignedTransaction;
 
-  await context.test("the README's example compiles and runs", async () => {
-    const readme = readFileSync(join(import.meta.dirname, "../README.md"), "utf8");
-    project.writeFile("example.ts", /```ts\n(.*?)```/s.exec(readme)?.[1] ?? "");
-    const modules = join(REPOSITORY_ROOT, "node_modules");
-    const flags = ["--strict", "--module", "nodenext", "--typeRoots", join(modules, "@types"), "--types", "node"];
-    await project.runProgram(join(modules, ".bin/tsc"), [...flags, "example.ts"]);
-    assert.equal(await project.runProgram(process.execPath, ["example.js"]), "credited 1500000n");
+  await context.test("the README's example pays once, although it runs twice", async () => {
+    const example = await project.compileExample(0);
+    for (let runCount = 0; runCount < 2; runCount++) assert.match(await project.runProgram(process.execPath, [example]), /^(credited|acknowledged) 1500000n$/);
   });
 
   await context.test("a transfer that is submitted twice is credited once", async () => {

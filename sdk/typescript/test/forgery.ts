@@ -6,6 +6,7 @@ import { computeHash, encodeBytes, encodeString, encodeUint, HASH_SIZE } from ".
 import { computeBlockHash, type Header } from "../src/header.ts";
 import type { LedgerConfig, Signer } from "../src/index.ts";
 import { hashLeaf } from "../src/merkle.ts";
+import { encodePaymentAttestation, type PaymentQuery } from "../src/payment-tally.ts";
 import { encodeBytesField, encodeFixed64Field, encodeIntegerField, encodeMessageField, Message } from "../src/protobuf.ts";
 import { ValidatorSet } from "../src/validators.ts";
 
@@ -53,4 +54,17 @@ export async function forgeNonInclusion(ledger: LedgerConfig, id: string, lastHe
     signature: { publicKey: hex.encode(signer.publicKey), signature: base64.encode(await signer.sign(signedBytes)) },
   }));
   return { status: { state: "TRANSACTION_STATE_NOT_INCLUDED", statements: await Promise.all(statements) } };
+}
+
+/** Returns a GetPaymentsResponse in which signers state that every ID was used at useHeight or, without that, is unused. */
+export async function forgePaymentLookups(ledger: LedgerConfig, query: PaymentQuery, signers: Signer[], useHeight?: bigint) {
+  const isUsed = useHeight !== undefined;
+  const signedBytes = Uint8Array.from(encodePaymentAttestation(ledger, query, query.paymentIds.map(() => isUsed)));
+  const lookups = signers.map(async (signer) => ({
+    height: String(query.height),
+    uses: query.paymentIds.map(() => (isUsed ? { used: true, height: String(useHeight) } : {})),
+    publicKey: hex.encode(signer.publicKey),
+    signature: base64.encode(await signer.sign(signedBytes)),
+  }));
+  return { lookups: await Promise.all(lookups) };
 }

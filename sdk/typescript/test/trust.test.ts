@@ -54,8 +54,8 @@ await test("an entry of gateways lists the processes of one operator", () => {
 });
 
 await test("one gateway and one validator do not outvote the honest validators", async () => {
-  const gateway = new Endpoint("gateway", { isOperator: true, index: 0 }, { fetch });
-  const validators = Array.from({ length: 21 }, (_, index) => new Endpoint(`validator ${index}`, { isOperator: false, index }, { fetch }));
+  const gateway = new Endpoint("http://127.0.0.1:1/gateway", { isOperator: true, index: 0 }, { fetch });
+  const validators = Array.from({ length: 21 }, (_, index) => new Endpoint(`http://127.0.0.1:1/validator/${index}`, { isOperator: false, index }, { fetch }));
   const pool = new EndpointPool("kestrel", [gateway], validators, { operatorCount: 1, validatorCount: validators.length });
   const forgers = pool.listEndpoints().slice(0, 2);
   assert.equal(await pool.findAgreement("confirm a block", (endpoint) => Promise.resolve(forgers.includes(endpoint) ? "forged" : "genuine")), "genuine");

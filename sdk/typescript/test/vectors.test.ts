@@ -10,10 +10,12 @@ import version1Vectors from "../../../internal/ledger/testdata/release-0.1.0-vec
 import { encodeBytes, encodeString } from "../src/codec.ts";
 import { decodeHeader, type Header, verifyHeader } from "../src/header.ts";
 import * as sdk from "../src/index.ts";
-import { parseAddress } from "../src/keys.ts";
+import { formatAddress, parseAddress } from "../src/keys.ts";
 import { computeMerkleRoot, computePathRoot, hashLeaf } from "../src/merkle.ts";
+import { findActivationError } from "../src/payment-finder.ts";
+import { encodePaymentAttestation } from "../src/payment-tally.ts";
 import { KnownSets, SetChain } from "../src/set-chain.ts";
-import { verifyBalances, verifyDenoms, verifySequence } from "../src/state.ts";
+import { verifyBalances, verifyDenoms, verifySequence, verifyVersion } from "../src/state.ts";
 import { ValidatorSet } from "../src/validators.ts";
 import { replaceVotes } from "./forgery.ts";
 
@@ -27,6 +29,7 @@ gateways = ["http://127.0.0.1:1"]
 ${vectors.network.ledgers.map(({ id, validators }) => `[[ledgers]]\nid = "${id}"\nblock_interval = "1m0.5s"\nvalidators = [${formatValidators(validators)}]`).join("\n")}`;
 const network = sdk.parseNetwork(networkText);
 const [kestrel, osprey] = network.ledgers;
+const paymentNetwork = sdk.parseNetwork(networkText.replace(vectors.network.network_id, vectors.payments.network.network_id));
 const signer = sdk.createSigner(hex.decode(vectors.transfer.seed));
 const payment = { receiver: vectors.transfer.receiver, denom: "uusd", amount: 2_500_000n, fee: 10n, memo: "order 7" };
 const transfer: sdk.UnsignedTransaction = {
@@ -94,6 +97,56 @@ await test("signing refuses an invalid receiver, amount or memo", async () => {
   await assert.rejects(signWith({ amount: -1n }), /amount is -1/);
   await assert.rejects(signWith({ amount: 1n << 256n }), /does not fit/);
   for (const memo of ["\0", "\ud800", "é".repeat(129)]) await assert.rejects(signWith({ memo }), /memo/);
+});
+
+await test("signing refuses an evident mistake unless it is confirmed", async () => {
+  const signWith = (fields: Partial<sdk.UnsignedTransaction>) => sdk.signTransaction(network, signer, { ...transfer, amount: 5n, minimumFee: 3n, ...fields });
+  const receiver = formatAddress("osprey", new Uint8Array(20));
+  for (const fields of [{ receiver }, { receiver, minimumFee: undefined }, { fee: 3001n }, { fee: 6001n, id: "1" }, { fee: 1001n, minimumFee: 0n }]) {
+    await assert.rejects(signWith(fields), { code: "invalid_field", message: /confirmUnusual/ });
+    await signWith({ ...fields, confirmUnusual: true });
+  }
+  for (const fields of [{ fee: 3000n }, { fee: 6000n, id: "1" }, { fee: 9000n, amount: 9000n }, { fee: 9000n, minimumFee: undefined }]) await signWith(fields);
+  const cancel = { ledgerId: "kestrel", validUntilHeight: 150n, id: "1", feeDenom: "uusd", fee: 6001n, minimumFee: 3n };
+  await assert.rejects(sdk.signCancel(network, signer, cancel), /fee 6001 is above both the amount 0/);
+  for (const fields of [{ fee: 6000n }, { confirmUnusual: true }]) await sdk.signCancel(network, signer, { ...cancel, ...fields });
+});
+
+await test("transactions with a payment ID equal the vectors", async () => {
+  const [expectedTransfer, expectedSend, expectedCancel, expectedMultisig] = vectors.payments.transactions;
+  const buildEnvelope = (id: string, nonceByte: number) => ({ ledgerId: "kestrel", id, fee: 6n, validUntilHeight: 151n, nonce: new Uint8Array(16).with(7, nonceByte) });
+  const address = hex.decode("88d8fa7bb0316647a8b56f6840971dd6ff6b0c5d");
+  const transferContent = { receiver: formatAddress("osprey", address), denom: "ukes", amount: 5n, memo: "" };
+  const sendContent = { ...transferContent, receiver: formatAddress("kestrel", address), amount: 6n };
+  const cases = [
+    [expectedTransfer, { ...transferContent, channelId: 0n }, sdk.signTransaction(paymentNetwork, signer, { ...buildEnvelope("17", 3), ...transferContent, transfer: transfer.transfer })],
+    [expectedSend, sendContent, sdk.signTransaction(paymentNetwork, signer, { ...buildEnvelope("Weiß", 4), ...sendContent })],
+    [expectedCancel, undefined, sdk.signCancel(paymentNetwork, signer, { ...buildEnvelope("order 7", 5), feeDenom: "ukes" })],
+  ] as const;
+  for (const [expected, content, signing] of cases) {
+    const signed = await signing;
+    assert.deepEqual([hex.encode(signed.encoded), signed.id, signed.sender], [expected.transaction, expected.id, expected.sender]);
+    assert.deepEqual([signed.paymentId, signed.content], [expected.payment_id, content]);
+    for (const mutated of listMutations(signed.encoded)) assert.throws(() => sdk.decodeTransaction(paymentNetwork, mutated), sdk.RejectionError);
+  }
+  assert.throws(() => sdk.decodeTransaction(network, hex.decode(expectedMultisig.transaction)), /not a single key/);
+  for (const id of ["", "\ud800", 17, null]) await assert.rejects(sdk.signTransaction(network, signer, { ...transfer, id: id as string }), /id must be/);
+});
+
+await test("a payment attestation equals the vector", () => {
+  const { sender, payment_ids: paymentIds, height, used, signed_bytes: expected } = vectors.payments.attestation;
+  assert.equal(hex.encode(encodePaymentAttestation(paymentNetwork.ledgers[0], { sender, paymentIds, height: BigInt(height) }, used)), expected);
+});
+
+await test("an absent version needs the last entry as its only neighbor", () => {
+  const { exist } = ics23.CommitmentProof.decode(hex.decode(vectors.parameters_proof.proof));
+  const forged = ics23.CommitmentProof.encode({ nonexist: { left: exist } }).finish();
+  assert.throws(() => verifyVersion(hex.decode(vectors.parameters_proof.root), new Uint8Array(), forged), /not the last entry/);
+});
+
+await test("an upgraded ledger accepts payment IDs after five minutes of blocks", () => {
+  const isActive = (version: bigint, firstHeight: bigint, height: bigint) => !findActivationError({ id: "kestrel", config: kestrel }, { height, value: { version, firstHeight } });
+  assert.deepEqual([isActive(3n, 1n, 99n), isActive(4n, 1n, 1n), isActive(4n, 10n, 12n), isActive(4n, 10n, 13n)], [false, true, false, true]);
 });
 
 await test("damaged bytes, or those of another network, are no transaction", () => {
