@@ -31,11 +31,11 @@ func TestSenderAndPaymentIDExecuteOnceWhateverTheOtherFields(t *testing.T) {
 		recorded := ledgertest.DecodeEvents[*protocol.PaymentsRecorded](t, block)[0].Payments
 		require.Len(t, recorded, 1)
 		require.Equal(t, transactions[0].ID(), recorded[0].TransactionID)
-		requireSkipped(t, host, protocol.CodeDuplicate, transactions[0])
+		_ = requireSkipped(t, host, protocol.CodeDuplicate, transactions[0])
 
 		host.CommitEmptyBlocks(int(host.Parameters.MaxValidityBlocks) + 1)
 		for _, operation := range operations {
-			requireSkipped(t, host, protocol.CodePaymentIDUsed, host.SignPayment(0, "17", operation))
+			_ = requireSkipped(t, host, protocol.CodePaymentIDUsed, host.SignPayment(0, "17", operation))
 		}
 		require.Empty(t, host.CommitTransactions(host.SignPayment(1, "17", operations[0]), host.SignPayment(0, "18", operations[0])).Skipped)
 		height, found := host.State().FindPayment(senderAddress, protocol.DerivePaymentID("17"))
@@ -62,7 +62,7 @@ func TestRefundedPaymentIDStaysUsed(t *testing.T) {
 	f.Kestrel.CommitTransactions(f.Kestrel.SignPayment(0, "17", transfer))
 	f.Osprey.CommitEmptyBlocks(1)
 	require.Equal(t, 1, f.Kestrel.CommitRelays(f.fetchTimeout(f.getFirstBatchID())).Counts.RefundedPackets)
-	requireSkipped(t, f.Kestrel, protocol.CodePaymentIDUsed, f.Kestrel.SignPayment(0, "17", f.Kestrel.BuildPayment(transferAmount)))
+	_ = requireSkipped(t, f.Kestrel, protocol.CodePaymentIDUsed, f.Kestrel.SignPayment(0, "17", f.Kestrel.BuildPayment(transferAmount)))
 }
 
 func TestCancelPaysOnlyItsFeeAndWorksDuringAPause(t *testing.T) {
@@ -94,9 +94,9 @@ func TestPaymentIDCostsOneMoreMinimumFee(t *testing.T) {
 			transaction.PaymentID = protocol.DerivePaymentID("17")
 			return sign(transaction)
 		}
-		requireSkipped(t, host, protocol.CodeFeeTooLow, signWithFee(minimumFee-1))
+		_ = requireSkipped(t, host, protocol.CodeFeeTooLow, signWithFee(minimumFee-1))
 		require.Empty(t, host.CommitTransactions(signWithFee(minimumFee)).Skipped)
-		requireSkipped(t, host, protocol.CodePaymentIDUsed, signWithFee(minimumFee))
+		_ = requireSkipped(t, host, protocol.CodePaymentIDUsed, signWithFee(minimumFee))
 	}
 }
 
@@ -115,9 +115,9 @@ func TestUpgradedLedgerAcceptsPaymentIDsOnlyAfterAnnouncedPaymentsHaveExpired(t 
 	// No transaction that the last block of version 3 could have executed is valid above this height.
 	lastAnnouncedHeight := host.Height() + host.Parameters.MaxValidityBlocks
 
-	requireSkipped(t, host, protocol.CodeUnauthorized, signAnnouncement())
+	_ = requireSkipped(t, host, protocol.CodeUnauthorized, signAnnouncement())
 	for host.Height() < lastAnnouncedHeight {
-		requireSkipped(t, host, protocol.CodeUpgradePending, host.SignPayment(0, "17", host.BuildPayment(5)))
+		_ = requireSkipped(t, host, protocol.CodeUpgradePending, host.SignPayment(0, "17", host.BuildPayment(5)))
 	}
 	require.Empty(t, host.CommitTransactions(host.SignPayment(0, "17", host.BuildPayment(5))).Skipped)
 }
