@@ -149,5 +149,6 @@ func TestReceiverOnTheWalletsLedgerStaysInvalid(t *testing.T) {
 func TestAllZeroReceiverIsInvalid(t *testing.T) {
 	c := startPayerTest(t)
 	c.requests.WriteString(formatRequest("17", protocol.FormatAddress(c.Osprey.ID(), protocol.Address{}), "uusd"))
-	require.Equal(t, map[string]int{"invalid receiver": 1}, c.closeWithdrawals(c.openExchange(nil)))
+	const expectedOutcome = "invalid receiver: is the all-zero address, which no key controls, so its funds would be lost"
+	require.Equal(t, map[string]int{expectedOutcome: 1}, c.closeWithdrawals(c.openExchange(nil)))
 }

@@ -51,7 +51,11 @@ func convertEntry(request withdrawalRequest, entry *payout.Entry) *withdrawal {
 	case entry.State.IsFinal():
 		w.Outcome = string(entry.State)
 	case entry.State == payout.StateUnsigned && slices.Contains(permanentCodes, protocol.GetRejectionCode(entry.Failure)):
-		w.Outcome = "invalid " + cmp.Or(request.DecodeError, entry.Failure.Error())
+		cause := entry.Failure
+		if errors.Is(cause, client.ErrUnusual) { // This program offers no confirmation, so it omits that advice.
+			cause, _ = errors.AsType[*protocol.Rejection](cause)
+		}
+		w.Outcome = "invalid " + cmp.Or(request.DecodeError, cause.Error())
 	case entry.Failure != nil:
 		w.Failure = entry.Failure.Error()
 	}

@@ -164,19 +164,23 @@ func TestWaitingTransferNamesItsCause(t *testing.T) {
 	})
 	assert.Equal(t, protocol.NewAmount(1_500_010), n.waitForDetail(behindExpiredID, "returned to the sender").Returned)
 
+	// A voucher has a symbol only while its home ledger is reachable.
+	waitForSymbols := func(expected map[string]bool) {
+		waitForDocument(n, "/api/denoms", func(t *assert.CollectT, denoms map[string][]protocol.DenomStatus) {
+			hasSymbol := make(map[string]bool)
+			for _, denom := range slices.Concat(denoms["kestrel"], denoms["osprey"]) {
+				hasSymbol[denom.Name] = denom.Symbol != ""
+			}
+			assert.Subset(t, hasSymbol, expected)
+		})
+	}
+	waitForSymbols(map[string]bool{"kestrel/uusd": true, "osprey/uosp": true})
 	n.killProcesses(n.ListValidators("osprey")...)
 	assert.Equal(t, client.StateSaved, n.waitForDetail(declinedID, `osprey declined it at height \d+.* after it resumes`).State)
 	undeliveredID := n.executeOperations(n.newTransfer("undelivered"))
 	n.waitForDetail(undeliveredID, "may have been credited: this server cannot get the latest blocks of osprey")
 	assert.Equal(t, client.StateSaved, n.waitForDetail(declinedID, "osprey declined it").State)
-	waitForDocument(n, "/api/denoms", func(t *assert.CollectT, denoms map[string][]protocol.DenomStatus) {
-		require.NotEmpty(t, denoms["osprey"])
-		for _, denom := range slices.Concat(denoms["kestrel"], denoms["osprey"]) {
-			if denom.Name == "kestrel/uusd" || denom.Name == "osprey/uosp" {
-				assert.Equal(t, denom.Name == "kestrel/uusd", denom.Symbol != "", "only a reachable home ledger gives %s a unit", denom.Name)
-			}
-		}
-	})
+	waitForSymbols(map[string]bool{"kestrel/uusd": true, "osprey/uosp": false})
 	var declinedIDs []string
 	for _, listed := range n.listAllPayments(n.sender, "") {
 		if listed.IsDeclined {

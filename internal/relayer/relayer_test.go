@@ -241,6 +241,7 @@ func TestFeeReceiversNeedOneAddressPerLedger(t *testing.T) {
 		`no address of ledger "osprey"`:      {kestrel},
 		`second address of ledger "kestrel"`: {kestrel, osprey, kestrel},
 		`ledger "heron" is not in`:           {protocol.FormatAddress("heron", protocol.Address{})},
+		"is the all-zero address":            {kestrel, protocol.FormatAddress("osprey", protocol.Address{})},
 		"valid checksum":                     {kestrel + "x", osprey},
 	} {
 		_, err := relayer.ParseFeeReceivers(network, addresses)
