@@ -18,12 +18,19 @@ import (
 
 var searchedIDs = []protocol.PaymentID{protocol.DerivePaymentID("paid"), protocol.DerivePaymentID("unused")}
 
-// commitPayments uses the first of searchedIDs at height 3. Another sender uses both at height 2.
+// commitPayments uses the first of searchedIDs at height 3. Other senders use both at height 2, and
+// ahead of it in the same event.
 func (n *testNetwork) commitPayments() protocol.SignedTransaction {
 	n.publishFirstBlocks()
-	n.Kestrel.CommitTransactions(n.Kestrel.SignPayment(2, "paid", n.Kestrel.BuildPayment(1)), n.Kestrel.SignPayment(2, "unused", n.Kestrel.BuildPayment(2)))
+	signBoth := func(accountIndex int) []protocol.SignedTransaction {
+		return []protocol.SignedTransaction{
+			n.Kestrel.SignPayment(accountIndex, "paid", n.Kestrel.BuildPayment(1)),
+			n.Kestrel.SignPayment(accountIndex, "unused", n.Kestrel.BuildPayment(2)),
+		}
+	}
+	n.Kestrel.CommitTransactions(signBoth(2)...)
 	paid := n.Kestrel.SignPayment(0, "paid", n.Kestrel.BuildPayment(7))
-	require.Empty(n.t, n.Kestrel.CommitTransactions(paid).Skipped)
+	require.Empty(n.t, n.Kestrel.CommitTransactions(append(signBoth(3), paid)...).Skipped)
 	n.publishBlocks()
 	return paid
 }
