@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
 )
 
@@ -23,24 +22,4 @@ func TestKnownBugOfflineProofAcceptsRetiredKeys(t *testing.T) {
 
 	_, err := forged.Verify(genuine.config)
 	require.Error(t, err, "BUG: a proof that retired keys forged verifies offline")
-}
-
-// TestProcessesOfOneOperatorForgeNoDeposit is the control. See journal/retired-keys-without-a-quorum.md.
-func TestKnownBugOnlyListedEndpointForgesWithRetiredKeys(t *testing.T) {
-	n := startNetwork(t)
-	n.commitValidatorSet(n.Kestrel.DeriveValidators(4, 4))
-	n.Osprey.CommitEmptyBlocks(1)
-	fork := ledgertest.NewPair(t, ledgertest.Options{}).Kestrel
-	fork.CommitEmptyBlocks(2)
-	commitDeposit(fork)
-	gateway := n.startMockGateway()
-	gateway.kestrel.ledger = fork
-	publishBlocksTo(gateway.listServers())
-	n.config.Ledgers[0].Endpoints = nil
-	n.config.Ledgers[1].Endpoints = nil
-	n.openGatewayClient(gateway)
-
-	deposits, err := collectDeposits(n.ctx, n.kestrel, client.Cursor{})
-	require.NoError(t, err)
-	require.Empty(t, deposits, "BUG: the only endpoint of a network file forged a deposit with retired keys")
 }

@@ -34,4 +34,5 @@ such blocks just before the gap, and at halving distances after it, up to four t
 `TestPeriodOfBlocksDatedByWrongClocksIsRejectedAfterThatDate` (SDK and index) replaces the expected failure. That one asked for a period before the genesis of a ledger with evenly spaced blocks,
 which no reader can tell from a ledger that started later. Corrected clocks leave a jump and then blocks a millisecond apart, as the new fixture has.
 
-**Limit.** While the clocks stay wrong, blocks are evenly spaced, and periods follow the median clock, as the trust model says. The same holds if the blocks that show the error are pruned.
+**Limit.** While the clocks stay wrong, blocks are evenly spaced, and periods follow the median clock, even after a correction. The same holds if the blocks that show the error are pruned.
+That [stays a known issue](reclassified-known-issues.md), with `TestKnownBugPeriodOmitsBlocksDatedByWrongClocks`.

@@ -59,7 +59,7 @@ Account sequences are signed and checked by every block, so they replace all of 
 ## A withdrawn promise
 
 Release 0.2.0 promised that one sender's transactions in one request keep their order. That promise is withdrawn, not fixed.
-`TestKnownBugRequestExecutesOutOfOrder` shows the inversion, which a model's long promise check first found.
+A model's long promise check first found the inversion. Its expected failure was [reclassified](reclassified-known-issues.md).
 
 No rule can keep an unsigned order. Take a validator that holds only `b`. Either the client sent `b` alone, or it sent `a b` and an endpoint
 rejected, delayed or dropped `a`. The signed bytes are equal in both cases, and the endpoint is not trusted to say which holds. The validator must execute `b`
