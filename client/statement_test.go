@@ -47,6 +47,7 @@ func (w *testWallet) listStatementRows(
 	statement, err := ledger.GetStatement(w.ctx, address, client.StatementRequest{LastHeight: lastHeight})
 	require.NoError(t, err)
 	require.False(t, statement.OmitsPrunedBlocks)
+	require.Greater(t, statement.ProvenHeight, lastHeight)
 	for row, err := range statement.Rows(w.ctx) {
 		require.NoError(t, err)
 		rows = append(rows, row)
@@ -62,6 +63,14 @@ func (n *gatewayNetwork) testStatementOfOneGateway(t *testing.T) {
 	require.Len(t, deposits, 1)
 	require.Equal(t, status.ID, deposits[0].TransactionID)
 	require.Equal(t, "kestrel", deposits[0].TransactionLedgerID)
+	// A row's Time is final only once the next header exists.
+	for provenHeight := uint64(0); provenHeight <= status.Included.Height; {
+		_, err := honest.source.WaitForBlock(honest.ctx, status.Included.Height)
+		require.NoError(t, err)
+		balances, err := honest.source.GetBalances(honest.ctx, n.key.Address())
+		require.NoError(t, err)
+		provenHeight = balances.Height
+	}
 	expected := honest.listStatementRows(t, honest.source, n.key.Address(), status.Included.Height)
 	withdrawal := expected[len(expected)-2]
 	require.Equal(t, status.ID, withdrawal.TransactionID)
