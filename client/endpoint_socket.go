@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"math"
 
 	"connectrpc.com/connect"
 
@@ -76,7 +75,6 @@ func (e *Endpoint) watchTransaction(
 	if !errors.Is(err, transport.ErrNoSocket) {
 		return err
 	}
-	query.MaxHeartbeatIntervalMs = math.MaxUint32
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stream, err := watchMethod.newClient(e).CallServerStream(ctx, connect.NewRequest(query))

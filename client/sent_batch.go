@@ -90,9 +90,6 @@ func matchesPacketsRoot(sent *protocol.BatchSent) bool {
 
 func downloadSentBatch(ctx context.Context, endpoint *Endpoint, query *proofrelayv1.GetSentBatchRequest) (*protocol.BatchSent, error) {
 	response, err := getSentBatchMethod.callAt(ctx, endpoint, query)
-	if connect.CodeOf(err) == connect.CodeUnimplemented {
-		return nil, connect.NewError(connect.CodeOutOfRange, errors.New("the endpoint's release lacks GetSentBatch"))
-	}
 	if err != nil {
 		return nil, err
 	}

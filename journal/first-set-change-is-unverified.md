@@ -7,7 +7,7 @@ genesis file then refuse the gateway's answers. They accept nothing false.
 
 **Cause.** A header has only the hash of its signers, and that release does not serve the genesis set, so the gateway has no keys to verify with.
 
-**Fix.** None known. A refusal would stop every such gateway beside honest upstreams. A quorum of equal copies cannot be required, because a block has
-many valid commits. Neither was implemented. The genesis network file avoids the fault.
+**Fix.** The gateway refuses a first change whose signers neither its network file nor an endpoint supplies. Release 0.3.0 could not, because that would have
+stopped it beside honest upstreams of 0.2.0, which 0.4.0 no longer supports. A quorum of equal copies cannot be required instead, because a block has many valid commits.
 
-**Test.** `TestKnownBugFirstSetChangeIsUnverifiedWithoutTheGenesisSet`.
+**Test.** `TestFirstSetChangeIsRefusedWithoutTheGenesisSet`.

@@ -8,7 +8,8 @@ The transfer was credited in the same block as without the fault in all of them,
 
 **Cause.** A header has only the hash of its signers, as for [a gateway](first-set-change-is-unverified.md).
 
-**Fix.** None known. These were examined, and not implemented:
+**Fix.** The relayer refuses a change whose signers no endpoint supplies. Its search for them used to end after 500 ms, and now lasts as long as the download,
+because a refusal after a short timeout would stop a relayer with slow honest endpoints. Release 0.3.0 had to work beside 0.2.0, where every approach failed:
 
 | Approach | Why it fails |
 |---|---|
@@ -17,6 +18,4 @@ The transfer was credited in the same block as without the fault in all of them,
 | Require a quorum of equal copies | A block has many valid commits. |
 | Suspend the source after the rejection | The first rejection has already caused the penalty. |
 
-The fault ends for good once the host has passed the first change. The genesis network file, or one upgraded endpoint, avoids it.
-
-**Test.** `TestKnownBugRelayerUploadsAnInvalidFirstSetChange`. `TestInvalidFirstSetChangeDelaysNoTransferWithoutTheGenesisSet` checks the delivery.
+**Test.** `TestRelayerRefusesTheFirstSetChangeWithoutTheGenesisSet`.

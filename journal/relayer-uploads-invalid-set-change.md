@@ -13,4 +13,4 @@ relayer happened to prefer another endpoint: after 0.9 s in the simulation.
 
 **Cost.** While the light client is that far behind, each download asks every endpoint for the set, for at most 500 ms.
 
-**Limit.** Release 0.2.0 does not serve the genesis set, so [the first change stays unverified](relayer-cannot-verify-first-set-change.md).
+**Limit.** Release 0.2.0 does not serve the genesis set, so until release 0.4.0 [the first change stayed unverified](relayer-cannot-verify-first-set-change.md).

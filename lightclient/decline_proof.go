@@ -13,7 +13,7 @@ const declineProofFormat = "PRD1"
 const maxDeclineProofSize = 2*protocol.MaxHeaderSize + protocol.MaxStateValueSize + protocol.MaxStateProofSize + 8<<10
 
 // DeclineProof shows that the destination declined the packet of a TransferProof, and why. Its encoding is an
-// optional suffix of that proof's. A gateway sends it apart, because a client of release 0.2.0 refuses the suffix.
+// optional suffix of that proof's. A gateway sends it in a separate field.
 type DeclineProof struct {
 	// Delivery is the BatchReceived entry that lacks the packet's bit, in the block of the encoded Header.
 	Header   []byte

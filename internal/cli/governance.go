@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -206,19 +205,6 @@ func (a *application) newGovernanceCommand() *cobra.Command {
 	}
 	return newParentCommand("governance", "Change a ledger's validators, denoms, limits, version or light client",
 		a.newGovernanceShowCommand(), a.newGovernanceProposeCommand(), inspect, a.newApproveCommand(), a.newExecuteCommand())
-}
-
-// addGovernanceAliases keeps the command lines of release 0.2.0 working. The help omits them.
-func (a *application) addGovernanceAliases(root, lightClient *cobra.Command) {
-	rename := func(name string, command *cobra.Command) *cobra.Command {
-		command.Use = name + strings.TrimPrefix(command.Use, command.Name())
-		command.Hidden = true
-		return command
-	}
-	root.AddCommand(rename("validator-set", newParentCommand("", "Use proofrelay governance", a.newGovernanceShowCommand(),
-		rename("propose", a.newValidatorsCommand()), a.newApproveCommand(), rename("update", a.newExecuteCommand()))))
-	lightClient.AddCommand(
-		rename("propose", a.newRecoveryCommand()), rename("approve", a.newApproveCommand()), rename("recover", a.newExecuteCommand()))
 }
 
 func loadApprovedProposal(path string, approvalPaths []string) (*proposal, error) {

@@ -112,10 +112,8 @@ func (a *application) newRootCommand() *cobra.Command {
 		a.newPayoutCommand(), a.newMultisigCommand(),
 		a.newStatusCommand(), a.newBalanceCommand(), a.newDepositsCommand(), a.newStatementCommand(), a.newChannelCommand(),
 	)
-	lightClient := a.newLightClientCommand()
-	a.addGovernanceAliases(root, lightClient)
 	addHelpGroup(root, "Govern and verify:",
-		a.newGovernanceCommand(), lightClient, a.newVerifyCommand(), a.newAuditCommand(),
+		a.newGovernanceCommand(), a.newLightClientCommand(), a.newVerifyCommand(), a.newAuditCommand(),
 	)
 	UseDecimalFlags(root)
 	refuseEmptyFlags(root)

@@ -25,7 +25,6 @@ func createDevnet(t *testing.T, edit func(options *Options)) *Devnet {
 	return devnet
 }
 
-// Release 0.2.0 rejects a network.toml with gateway_keys.
 func TestGatewayKeysAreOffByDefault(t *testing.T) {
 	readNetworkFile := func(devnet *Devnet) string {
 		contents, err := os.ReadFile(devnet.NetworkPath())

@@ -59,8 +59,8 @@ type Options struct {
 	GatewayCount int
 	// GatewayOperatorCount operators get the gateways round-robin. Zero selects one operator per gateway.
 	GatewayOperatorCount int
-	// HasGatewayKeys lets wallets use one connection (journal/single-connection.md). It is off by default because release
-	// 0.2.0 rejects a network.toml with gateway_keys. Set it if no program of that release reads the file.
+	// HasGatewayKeys lets wallets use one connection (journal/single-connection.md). It is off by default, because operator
+	// keys are optional in a network.toml. Set it to run gateways that confirm the validator set through each other.
 	HasGatewayKeys bool
 	// GatewayHosts are assigned to the gateways round-robin. Empty means this machine.
 	GatewayHosts []string

@@ -6,7 +6,6 @@ import (
 	"io"
 	"net/http"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -39,18 +38,6 @@ func startPrunedProxy(t *testing.T, targetURL string, isPruned func(*proofrelayv
 	})
 }
 
-// startUpgradingProxy forwards to the gateway at targetURL, but answers Kestrel's first GetSentBatch as release 0.2.0 does.
-func startUpgradingProxy(t *testing.T, targetURL string) string {
-	var isUpgraded atomic.Bool
-	return startInterceptingProxy(t, targetURL, func(writer http.ResponseWriter, request *http.Request) bool {
-		if request.URL.Path != "/kestrel"+proofrelayv1connect.LedgerServiceGetSentBatchProcedure || isUpgraded.Swap(true) {
-			return false
-		}
-		_ = connect.NewErrorWriter().Write(writer, request, connect.NewError(connect.CodeUnimplemented, errors.New("unknown procedure")))
-		return true
-	})
-}
-
 func TestCopiedBatchExplainsARefundOfVersion3(t *testing.T) {
 	d := startGatewayDevnet(t, protocol.Version3)
 	ctx := newTestContext(t)
@@ -68,7 +55,7 @@ func TestCopiedBatchExplainsARefundOfVersion3(t *testing.T) {
 	require.NoError(t, err)
 	firstHeight := saved.Included.Height + 1
 	isPruned := func(query *proofrelayv1.GetBlockEventsRequest) bool { return query.GetFirstHeight() < firstHeight }
-	upstreamURL := startPrunedProxy(t, startUpgradingProxy(t, d.gateway.url), isPruned)
+	upstreamURL := startPrunedProxy(t, d.gateway.url, isPruned)
 	late := startGateway(t, Options{Network: d.file, Upstreams: []string{upstreamURL}})
 	waitUntil(func() bool {
 		_, err := late.getKestrelService().GetSentBatch(ctx, connect.NewRequest(&proofrelayv1.GetSentBatchRequest{

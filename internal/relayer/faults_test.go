@@ -189,10 +189,6 @@ func corruptCommit(encoded []byte) []byte {
 // injectInvalidSetChange makes the first validator that serves relay messages the fastest. It corrupts the commit of the
 // change at corruptIndex, and omits the genesis set. The others omit it too unless servesGenesisSet.
 func injectInvalidSetChange(ledger *relayertest.Ledger, corruptIndex int, servesGenesisSet bool) {
-	var genesisValidators []byte
-	if servesGenesisSet {
-		genesisValidators = protocol.AppendValidatorSet(nil, ledger.DeriveValidators(0, 4))
-	}
 	var lying atomic.Pointer[relayertest.Validator]
 	for _, validator := range ledger.Validators {
 		validator.SetInterceptor(func(ctx context.Context, response proto.Message) {
@@ -207,11 +203,12 @@ func injectInvalidSetChange(ledger *relayertest.Ledger, corruptIndex int, serves
 			if !ok || len(page.GetHeaders()) < 2 {
 				return
 			}
-			if isHonest {
-				page.GenesisValidators = genesisValidators
-				return
+			if !isHonest || !servesGenesisSet {
+				page.GenesisValidators = nil
 			}
-			page.Headers[corruptIndex] = corruptCommit(page.GetHeaders()[corruptIndex])
+			if !isHonest {
+				page.Headers[corruptIndex] = corruptCommit(page.GetHeaders()[corruptIndex])
+			}
 		})
 	}
 }
@@ -231,10 +228,10 @@ func countInvalidUploads(host *relayertest.Ledger) *atomic.Int32 {
 	return &invalidCount
 }
 
-// relayWithInvalidSetChange requires that a relayer with the third set in its network file delivers a transfer in the
-// first Osprey block after its start. It returns the number of headers that Osprey rejected as invalid.
-func relayWithInvalidSetChange(t *testing.T, corruptIndex int, servesGenesisSet bool) (invalidUploadCount int32) {
-	simulateNetwork(t, func(t *testing.T, network *relayertest.Network) {
+// relayWithInvalidSetChange runs a relayer with the third set in its network file until the first Osprey block after its
+// start. It returns the number of credited transfers, and of headers that Osprey rejected as invalid.
+func relayWithInvalidSetChange(t *testing.T, corruptIndex int, servesGenesisSet bool) (creditedCount int, invalidUploadCount int32) {
+	simulateNetwork(t, func(_ *testing.T, network *relayertest.Network) {
 		kestrel := network.Kestrel
 		for _, firstIndex := range []int{4, 8} {
 			kestrel.CommitGovernance(protocol.Governance{Action: protocol.ActionUpdateValidators, Validators: kestrel.DeriveValidators(firstIndex, 4)})
@@ -250,19 +247,21 @@ func relayWithInvalidSetChange(t *testing.T, corruptIndex int, servesGenesisSet 
 			return relayer.Run(ctx, options)
 		})
 		network.RunUntil(24 * time.Second)
-		require.Equal(t, 1, kestrel.CountCredited())
-		invalidUploadCount = invalidCount.Load()
+		creditedCount, invalidUploadCount = kestrel.CountCredited(), invalidCount.Load()
 	})
-	return invalidUploadCount
+	return creditedCount, invalidUploadCount
 }
 
 func TestRelayerWithALaterSetRefusesAnInvalidOlderSetChange(t *testing.T) {
 	for corruptIndex := range 2 {
-		require.Zero(t, relayWithInvalidSetChange(t, corruptIndex, true), "uploads of the corrupt set change %d", corruptIndex)
+		creditedCount, invalidUploadCount := relayWithInvalidSetChange(t, corruptIndex, true)
+		require.Equal(t, 1, creditedCount)
+		require.Zero(t, invalidUploadCount, "uploads of the corrupt set change %d", corruptIndex)
 	}
 }
 
-// Release 0.2.0 does not serve the genesis set.
-func TestInvalidFirstSetChangeDelaysNoTransferWithoutTheGenesisSet(t *testing.T) {
-	relayWithInvalidSetChange(t, 0, false)
+func TestRelayerRefusesTheFirstSetChangeWithoutTheGenesisSet(t *testing.T) {
+	creditedCount, invalidUploadCount := relayWithInvalidSetChange(t, 0, false)
+	require.Zero(t, invalidUploadCount)
+	require.Zero(t, creditedCount)
 }

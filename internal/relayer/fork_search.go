@@ -72,7 +72,7 @@ func (f *forkDetector) findStateConflict(ctx context.Context, view observer.View
 // height then count only if more than a third of the endpoints list the same.
 func (f *forkDetector) findListedConflict(ctx context.Context, view observer.View, listedConflicts []protocol.BatchID, isExhaustive bool) error {
 	roots, err := f.host.Pool.ListVerifiedRoots(ctx, 0)
-	if err != nil && connect.CodeOf(err) != connect.CodeUnimplemented {
+	if err != nil {
 		return err
 	}
 	if conflict := f.compareListedRoots(ctx, view.Counterparty.Height, roots); conflict != nil {

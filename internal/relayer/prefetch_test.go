@@ -11,7 +11,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
-	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
 	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/internal/relayer"
 	"github.com/proofrelay/proofrelay/internal/relayer/relayertest"
@@ -55,26 +54,5 @@ func TestDownloadsDoNotGrowWithTheNumberOfRelayers(t *testing.T) {
 		}
 		// A source validator serves four prefetches, and a destination validator requests one upload.
 		require.LessOrEqual(t, countDeliveryDownloads(t, network, transports), 5*relayertest.ValidatorCount)
-	})
-}
-
-// previousReleaseConnection leads to endpoints that do not know WaitForListings.
-type previousReleaseConnection struct{ relayertest.Connection }
-
-func (c previousReleaseConnection) RoundTrip(request *http.Request) (*http.Response, error) {
-	if request.URL.Path == proofrelayv1connect.RelayServiceWaitForListingsProcedure {
-		request = request.Clone(request.Context())
-		request.URL.Path += "Unknown"
-	}
-	return c.Connection.RoundTrip(request)
-}
-
-func TestEndpointsOfThePreviousReleaseAreUsedWithoutPrefetches(t *testing.T) {
-	simulateNetwork(t, func(t *testing.T, network *relayertest.Network) {
-		var transports []http.RoundTripper
-		for connectionID := range uint64(20) {
-			transports = append(transports, previousReleaseConnection{relayertest.Connection{Network: network, ID: connectionID}})
-		}
-		require.LessOrEqual(t, countDeliveryDownloads(t, network, transports), relayertest.ValidatorCount)
 	})
 }

@@ -42,7 +42,7 @@ func (c *chunkSender) sendChunk(ctx context.Context, view observer.View, target 
 	defer cancel()
 	tasks := started.tasks
 	var prefetch *transport.Prefetch
-	if started.needsPrefetch && view.Counterparty.LimitsPrefetches {
+	if started.needsPrefetch {
 		prefetch = transport.StartPrefetch(ctx, view.Counterparty, tasks)
 	}
 	results := make(outcomes, len(tasks))

@@ -610,9 +610,8 @@ type WatchTransactionRequest struct {
 	FirstValidHeight uint64 `protobuf:"varint,6,opt,name=first_valid_height,json=firstValidHeight,proto3" json:"first_valid_height,omitempty"`
 	// The caller already has this state, so only later ones are sent, and the one that ends the watch.
 	KnownState TransactionState `protobuf:"varint,7,opt,name=known_state,json=knownState,proto3,enum=proofrelay.v1.TransactionState" json:"known_state,omitempty"`
-	// Gateways ignore these two, which wallets of release 0.2.0 send.
+	// Gateways ignore this field, which wallets of release 0.3.0 send, also as JSON.
 	MaxHeartbeatIntervalMs uint32 `protobuf:"varint,8,opt,name=max_heartbeat_interval_ms,json=maxHeartbeatIntervalMs,proto3" json:"max_heartbeat_interval_ms,omitempty"`
-	WaitedMs               uint64 `protobuf:"varint,9,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`
 	// Goes with transaction: 16 fresh random bytes, which ask for a receipt. A gateway may send none.
 	Challenge     []byte `protobuf:"bytes,10,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -705,13 +704,6 @@ func (x *WatchTransactionRequest) GetMaxHeartbeatIntervalMs() uint32 {
 	return 0
 }
 
-func (x *WatchTransactionRequest) GetWaitedMs() uint64 {
-	if x != nil {
-		return x.WaitedMs
-	}
-	return 0
-}
-
 func (x *WatchTransactionRequest) GetChallenge() []byte {
 	if x != nil {
 		return x.Challenge
@@ -733,8 +725,6 @@ type WatchTransactionResponse struct {
 	// The gateway's latest heights, without proof.
 	SourceHeight      uint64 `protobuf:"varint,6,opt,name=source_height,json=sourceHeight,proto3" json:"source_height,omitempty"`
 	DestinationHeight uint64 `protobuf:"varint,7,opt,name=destination_height,json=destinationHeight,proto3" json:"destination_height,omitempty"`
-	// Always 0, which tells wallets of release 0.2.0 that the next message is due within one second.
-	HeartbeatIntervalMs uint32 `protobuf:"varint,8,opt,name=heartbeat_interval_ms,json=heartbeatIntervalMs,proto3" json:"heartbeat_interval_ms,omitempty"`
 	// With SAVED or REFUNDED, an encoded decline proof if the destination declined the transfer. It verifies as a
 	// suffix of proof. A watch sends SAVED again when the decline happens.
 	DeclineProof []byte `protobuf:"bytes,15,opt,name=decline_proof,json=declineProof,proto3" json:"decline_proof,omitempty"`
@@ -819,13 +809,6 @@ func (x *WatchTransactionResponse) GetSourceHeight() uint64 {
 func (x *WatchTransactionResponse) GetDestinationHeight() uint64 {
 	if x != nil {
 		return x.DestinationHeight
-	}
-	return 0
-}
-
-func (x *WatchTransactionResponse) GetHeartbeatIntervalMs() uint32 {
-	if x != nil {
-		return x.HeartbeatIntervalMs
 	}
 	return 0
 }
@@ -1568,7 +1551,7 @@ const file_proofrelay_v1_gateway_proto_rawDesc = "" +
 	"\tsignature\x18\x04 \x01(\fR\tsignature\"r\n" +
 	"\x11SubmissionReceipt\x12I\n" +
 	"\rconfirmations\x18\x01 \x03(\v2#.proofrelay.v1.OperatorConfirmationR\rconfirmations\x12\x12\n" +
-	"\x04path\x18\x02 \x01(\fR\x04path\"\xb3\x03\n" +
+	"\x04path\x18\x02 \x01(\fR\x04path\"\xa7\x03\n" +
 	"\x17WatchTransactionRequest\x12\x1b\n" +
 	"\tledger_id\x18\x01 \x01(\tR\bledgerId\x12 \n" +
 	"\vtransaction\x18\x02 \x01(\fR\vtransaction\x12\x0e\n" +
@@ -1578,10 +1561,10 @@ const file_proofrelay_v1_gateway_proto_rawDesc = "" +
 	"\x12first_valid_height\x18\x06 \x01(\x04R\x10firstValidHeight\x12@\n" +
 	"\vknown_state\x18\a \x01(\x0e2\x1f.proofrelay.v1.TransactionStateR\n" +
 	"knownState\x129\n" +
-	"\x19max_heartbeat_interval_ms\x18\b \x01(\rR\x16maxHeartbeatIntervalMs\x12\x1b\n" +
-	"\twaited_ms\x18\t \x01(\x04R\bwaitedMs\x12\x1c\n" +
+	"\x19max_heartbeat_interval_ms\x18\b \x01(\rR\x16maxHeartbeatIntervalMs\x12\x1c\n" +
 	"\tchallenge\x18\n" +
-	" \x01(\fR\tchallenge\"\xe6\x03\n" +
+	" \x01(\fR\tchallengeJ\x04\b\t\x10\n" +
+	"R\twaited_ms\"\xcf\x03\n" +
 	"\x18WatchTransactionResponse\x125\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1f.proofrelay.v1.TransactionStateR\x05state\x12\x14\n" +
 	"\x05proof\x18\x02 \x01(\fR\x05proof\x126\n" +
@@ -1591,10 +1574,9 @@ const file_proofrelay_v1_gateway_proto_rawDesc = "" +
 	"statements\x12\x16\n" +
 	"\x06header\x18\x05 \x01(\fR\x06header\x12#\n" +
 	"\rsource_height\x18\x06 \x01(\x04R\fsourceHeight\x12-\n" +
-	"\x12destination_height\x18\a \x01(\x04R\x11destinationHeight\x122\n" +
-	"\x15heartbeat_interval_ms\x18\b \x01(\rR\x13heartbeatIntervalMs\x12#\n" +
+	"\x12destination_height\x18\a \x01(\x04R\x11destinationHeight\x12#\n" +
 	"\rdecline_proof\x18\x0f \x01(\fR\fdeclineProof\x12:\n" +
-	"\areceipt\x18\x0e \x01(\v2 .proofrelay.v1.SubmissionReceiptR\areceipt\"\x96\x01\n" +
+	"\areceipt\x18\x0e \x01(\v2 .proofrelay.v1.SubmissionReceiptR\areceiptJ\x04\b\b\x10\tR\x15heartbeat_interval_ms\"\x96\x01\n" +
 	"\x15NonInclusionStatement\x12!\n" +
 	"\ffirst_height\x18\x01 \x01(\x04R\vfirstHeight\x12\x1f\n" +
 	"\vlast_height\x18\x02 \x01(\x04R\n" +

@@ -854,8 +854,8 @@ type SubmitTransactionsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 4,096 transactions that fit a bundle of 3 MiB.
 	Transactions [][]byte `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
-	// A request has no order: use account sequences. From protocol version 3 on, a validator answers
-	// `invalid_argument` if max_height or keep_sender_order is set. Before that, and at gateways, both are ignored.
+	// A request has no order: use account sequences. A validator answers `invalid_argument`
+	// if max_height or keep_sender_order is set. A gateway ignores both.
 	MaxHeight       *uint64 `protobuf:"varint,2,opt,name=max_height,json=maxHeight,proto3,oneof" json:"max_height,omitempty"`
 	KeepSenderOrder bool    `protobuf:"varint,3,opt,name=keep_sender_order,json=keepSenderOrder,proto3" json:"keep_sender_order,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -1895,8 +1895,7 @@ type ListValidatorSetChangesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Up to 64 headers in ascending order of height.
 	Headers [][]byte `protobuf:"bytes,1,rep,name=headers,proto3" json:"headers,omitempty"`
-	// The encoded set that signed the first change, which no header contains. It is set only with that change, and
-	// not by release 0.2.0 or a gateway that does not know it.
+	// The encoded set that signed the first change, which no header contains. It is set only with that change.
 	GenesisValidators []byte `protobuf:"bytes,2,opt,name=genesis_validators,json=genesisValidators,proto3" json:"genesis_validators,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache

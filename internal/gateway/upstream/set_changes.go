@@ -51,7 +51,7 @@ func (s *Source) DownloadSetChanges(ctx context.Context, tip *lightclient.Header
 			if len(changes) > 0 {
 				changes[0].signers = signersByDigest[digest]
 			}
-			if lastFailure = s.verifyCommits(changes, signersByDigest[digest]); lastFailure == nil {
+			if lastFailure = s.verifyCommits(changes); lastFailure == nil {
 				return changes, nil
 			}
 		}
@@ -61,14 +61,19 @@ func (s *Source) DownloadSetChanges(ctx context.Context, tip *lightclient.Header
 }
 
 // verifyCommits checks each of changes against the set that precedes it, because a quorum confirms block hashes but no
-// commit. If genesisSigners is nil, it skips the first change.
-func (s *Source) verifyCommits(changes []*Header, genesisSigners protocol.ValidatorSet) error {
-	signers := genesisSigners
-	for index, change := range changes {
-		if index > 0 || signers != nil {
-			if err := change.Verify(s.Identity(), signers); err != nil {
-				return fmt.Errorf("set change of height %d: %w", change.Height(), err)
-			}
+// commit. It fails if neither the network file nor an endpoint has supplied the set that signed the first change.
+func (s *Source) verifyCommits(changes []*Header) error {
+	if len(changes) == 0 {
+		return nil
+	}
+	signers := s.FindSigners(changes[:1], changes[0].ValidatorsHash())
+	if signers == nil {
+		return fmt.Errorf("no endpoint supplies validator set %s, which signed the set change of height %d",
+			changes[0].ValidatorsHash(), changes[0].Height())
+	}
+	for _, change := range changes {
+		if err := change.Verify(s.Identity(), signers); err != nil {
+			return fmt.Errorf("set change of height %d: %w", change.Height(), err)
 		}
 		signers = change.NextValidators
 	}

@@ -148,3 +148,16 @@ func TestSetChangesBeforeTheNetworkFilesSetHaveValidCommits(t *testing.T) {
 		}
 	}
 }
+
+func TestFirstSetChangeIsRefusedWithoutTheGenesisSet(t *testing.T) {
+	pair := ledgertest.NewPair(t, ledgertest.Options{})
+	kestrel := pair.Kestrel
+	laterSet := kestrel.DeriveValidators(4, 4)
+	kestrel.CommitGovernance(protocol.Governance{Action: protocol.ActionUpdateValidators, Validators: laterSet})
+	kestrel.CommitEmptyBlocks(2)
+	validator := prunedValidator{ledger: kestrel}
+	source := openSourceWithValidators(t, pair, laterSet, validator, validator, validator, validator)
+
+	_, err := source.DownloadSetChanges(t.Context(), kestrel.GetBlock(kestrel.Height()).Header)
+	require.ErrorContains(t, err, "no endpoint supplies validator set")
+}

@@ -44,8 +44,6 @@ type Snapshot struct {
 	Receipts    plan.Listing[plan.Receipt]
 	// RecentBatches holds the batches of the newest blocks if Batches is only a window of a backlog.
 	RecentBatches plan.BatchListing
-	// LimitsPrefetches is false if Endpoint may run release 0.2.0, which would serve the prefetch of every relayer.
-	LimitsPrefetches bool
 }
 
 // Observer follows one ledger.
@@ -134,7 +132,6 @@ func (o *Observer) takeSnapshot(ctx context.Context, previous *Snapshot) (*Snaps
 			var firstPages *proofrelayv1.WaitForListingsResponse
 			if endpoint == notifier && listings.GetBatches().GetHeight() == snapshot.Height {
 				firstPages = listings
-				snapshot.LimitsPrefetches = true
 			}
 			group, ctx := errgroup.WithContext(ctx)
 			group.Go(func() error { return o.readBatches(ctx, snapshot, batchesStart, firstPages.GetBatches()) })
@@ -170,29 +167,14 @@ func (o *Observer) waitForListings(ctx context.Context, previous *Snapshot) (*pr
 		Timing:    endpoints.Timing{Latency: &o.noticeLatency, PollDuration: pollDuration},
 		Send: func(ctx context.Context, endpoint *upstream.Endpoint) (*proofrelayv1.WaitForListingsResponse, error) {
 			remaining := max(pollDuration-time.Since(start), 0)
-			listings, err := pollEndpoint(ctx, endpoint, previous.Height, uint32(remaining.Milliseconds()))
+			query := &proofrelayv1.WaitForListingsRequest{AfterHeight: previous.Height, WaitMs: uint32(remaining.Milliseconds())}
+			listings, err := endpoint.Relay.WaitForListings(ctx, connect.NewRequest(query))
 			if err != nil {
 				return nil, err
 			}
-			return listings, o.Pool.CheckHeight(listings.GetBlock().GetHeight())
+			return listings.Msg, o.Pool.CheckHeight(listings.Msg.GetBlock().GetHeight())
 		},
 	})
-}
-
-// pollEndpoint returns no pages from an endpoint of release 0.2.0.
-func pollEndpoint(ctx context.Context, endpoint *upstream.Endpoint, afterHeight uint64, waitMilliseconds uint32) (*proofrelayv1.WaitForListingsResponse, error) {
-	listings, err := endpoint.Relay.WaitForListings(ctx, connect.NewRequest(&proofrelayv1.WaitForListingsRequest{AfterHeight: afterHeight, WaitMs: waitMilliseconds}))
-	if err == nil {
-		return listings.Msg, nil
-	}
-	if connect.CodeOf(err) != connect.CodeUnimplemented {
-		return nil, err
-	}
-	block, err := endpoint.Service.WaitForBlock(ctx, connect.NewRequest(&proofrelayv1.WaitForBlockRequest{AfterHeight: afterHeight, WaitMs: waitMilliseconds}))
-	if err != nil {
-		return nil, err
-	}
-	return &proofrelayv1.WaitForListingsResponse{Block: block.Msg}, nil
 }
 
 // getPollDuration returns how long to rely on one validator for news of a block.

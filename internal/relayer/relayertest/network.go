@@ -45,8 +45,9 @@ type Ledger struct {
 	*ledgertest.Ledger
 	Validators []*Validator
 
-	schedule protocol.Schedule
-	pending  ledger.Block
+	schedule          protocol.Schedule
+	pending           ledger.Block
+	genesisValidators protocol.ValidatorSet
 
 	mutex sync.Mutex
 	// published holds the block of each height that validators serve.
@@ -65,6 +66,7 @@ func NewNetworkWith(t *testing.T, options ledgertest.Options) *Network {
 	newLedger := func(index int, simulated *ledgertest.Ledger) *Ledger {
 		schedule := protocol.Schedule{GenesisTime: genesisTime, BlockInterval: pair.Genesis.Ledgers[index].BlockInterval.Duration}
 		l := &Ledger{Ledger: simulated, schedule: schedule, published: []*ledgertest.FinalizedBlock{simulated.GetBlock(0)}}
+		l.genesisValidators = pair.Genesis.Ledgers[index].Validators
 		for range ValidatorCount {
 			validator := l.addValidator()
 			network.validatorsByURL[validator.url] = validator

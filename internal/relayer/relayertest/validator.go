@@ -156,6 +156,9 @@ func (s *ledgerService) ListValidatorSetChanges(_ context.Context, request *conn
 			response.Headers = append(response.Headers, block.Header.Encode())
 		}
 	}
+	if len(response.Headers) > 0 && request.Msg.GetAfterHeight() == 0 {
+		response.GenesisValidators = protocol.AppendValidatorSet(nil, s.ledger.genesisValidators)
+	}
 	return connect.NewResponse(response), nil
 }
 

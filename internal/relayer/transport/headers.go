@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -15,9 +14,6 @@ import (
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
-
-// signersTimeout bounds the delay that a silent endpoint adds if no other one serves the signers of a set change.
-const signersTimeout = 500 * time.Millisecond
 
 type verifiedHeader struct {
 	*lightclient.Header
@@ -72,12 +68,12 @@ func (d *Downloader) downloadSetChanges(ctx context.Context, endpoint *upstream.
 }
 
 // verifyOlderChange checks the commit of a change from before the set in network.toml. If signers is nil, it asks every
-// endpoint for them. Release 0.2.0 does not serve the genesis set, and then only the host can check the first change.
+// endpoint for them, and fails if none supplies them.
 func (d *Downloader) verifyOlderChange(ctx context.Context, change *lightclient.Header, signers protocol.ValidatorSet) error {
 	if signers != nil {
 		return change.Verify(d.pool.Ledger.Identity(), signers)
 	}
-	ctx, cancel := context.WithTimeout(ctx, signersTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	send := func(ctx context.Context, endpoint *upstream.Endpoint) (protocol.ValidatorSet, error) {
 		return downloadSigners(ctx, endpoint, change)
@@ -87,7 +83,7 @@ func (d *Downloader) verifyOlderChange(ctx context.Context, change *lightclient.
 			return change.Verify(d.pool.Ledger.Identity(), response.Value)
 		}
 	}
-	return nil
+	return fmt.Errorf("no endpoint supplies validator set %s, which signed the set change of height %d", change.ValidatorsHash(), change.Height())
 }
 
 // downloadSigners returns the set that has the validators_hash of change.

@@ -2,7 +2,6 @@ package upstream
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -25,8 +24,6 @@ const (
 type rootListing struct {
 	roots [protocol.MaxRetainedRoots]protocol.VerifiedRoot
 	count int
-	// isUnimplemented is the answer of release 0.1.0.
-	isUnimplemented bool
 }
 
 // ListVerifiedRoots returns the roots that the ledger's light client retains at height, or at the latest one if height
@@ -37,23 +34,17 @@ func (p *Pool) ListVerifiedRoots(ctx context.Context, height uint64) ([]protocol
 	send := func(ctx context.Context, endpoint *Endpoint) (rootListing, error) {
 		for attemptCount := 1; ; attemptCount++ {
 			listing, err := listRoots(ctx, endpoint, height)
-			if connect.CodeOf(err) == connect.CodeUnimplemented {
-				return rootListing{isUnimplemented: true}, nil
-			}
 			if err == nil || attemptCount == maxRootsAttemptCount || poll.Sleep(ctx, rootsRetryDelay) != nil {
 				return listing, err
 			}
 		}
 	}
-	switch listing, isAgreed := endpoints.FindAgreement(ctx, p.Endpoints, refuseMismatched(send)); {
-	case !isAgreed:
+	listing, isAgreed := endpoints.FindAgreement(ctx, p.Endpoints, refuseMismatched(send))
+	if !isAgreed {
 		return nil, connect.NewError(connect.CodeUnavailable,
 			fmt.Errorf("ledger %s: at most a third of the endpoints list the same verified roots", p.Ledger.ID()))
-	case listing.isUnimplemented:
-		return nil, connect.NewError(connect.CodeUnimplemented, errors.New("the endpoints do not implement ListVerifiedRoots"))
-	default:
-		return listing.roots[:listing.count], nil
 	}
+	return listing.roots[:listing.count], nil
 }
 
 // ListClaimedRoots returns the unconfirmed roots of one endpoint, at its latest height.

@@ -72,7 +72,7 @@ func (p *Pool) limitUnexpectedBytes(entries []*entry) []*entry {
 	validators := p.reservations.state.Validators()
 	var voters []voter
 	for _, validator := range validators {
-		if id := peer.ID(validator.PublicKey); id != p.local.id && !p.lacksExchange(id) {
+		if id := peer.ID(validator.PublicKey); id != p.local.id {
 			voters = append(voters, voter{inventory: &p.getOrigin(id).inventory, power: validator.Power})
 		}
 	}

@@ -82,7 +82,7 @@ func (p *Pool) resetCursor(id peer.ID) {
 
 func (p *Pool) sendInventories() {
 	mesh := p.options.Mesh
-	recipients := slices.DeleteFunc(mesh.ConnectedPeers(), p.lacksExchange)
+	recipients := mesh.ConnectedPeers()
 	p.lockAtTip()
 	defer p.mutex.Unlock()
 	height := p.reservations.state.Height()
@@ -105,11 +105,6 @@ func (p *Pool) sendInventories() {
 			*cursor = inventoryCursor{isValid: true, height: height, nextSerial: p.nextSerial}
 		}
 	}
-}
-
-// lacksExchange reports whether a peer runs release 0.2.0, which neither announces nor fetches bundles.
-func (p *Pool) lacksExchange(id peer.ID) bool {
-	return p.options.Mesh.GetPeerVersion(id) == protocol.Version2
 }
 
 // receiveInventory handles a peer.TypeInventory message. It ignores a malformed one.

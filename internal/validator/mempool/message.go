@@ -5,8 +5,8 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// A peer.TypeBundle message is a length-prefixed field that is ignored, and the bundle's body. Release 0.2.0 marks
-// the boundaries of requests in that field, and bans a peer that omits it.
+// A peer.TypeBundle message is a length-prefixed field that is ignored, and the bundle's body. Validators of
+// release 0.3.0 send and require that field.
 
 func encodeBundleMessage(body []byte) []byte { return append(protocol.AppendBytes(nil, ""), body...) }
 

@@ -51,7 +51,7 @@ func newCertificate(privateKey ed25519.PrivateKey) (tls.Certificate, error) {
 }
 
 // handshakeVersions are in order of preference.
-var handshakeVersions = []protocol.Version{protocol.Version4, protocol.Version3, protocol.Version2}
+var handshakeVersions = []protocol.Version{protocol.Version4, protocol.Version3}
 
 // formatProtocolName returns an ALPN name, which binds the ledger and the network. version is the latest protocol
 // version that a build implements, active or not, and selects the message types that its peers may send.

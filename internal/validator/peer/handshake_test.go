@@ -52,11 +52,11 @@ func TestHandshakeSelectsTheHighestCommonVersionOfTheSameNetwork(t *testing.T) {
 	dialerID := peertest.GetEndpoint(dialer).ID
 	mesh, _ := startMesh(t, listener, dialerID)
 
-	_, err := dialWithProtocols(t, dialer, formatProtocolName(protocol.Version2, protocol.Hash{0xff}), "proofrelay-peer/1/kestrel")
+	_, err := dialWithProtocols(t, dialer, formatProtocolName(protocol.Version3, protocol.Hash{0xff}), formatProtocolName(protocol.Version2, dialer.NetworkID))
 	require.ErrorContains(t, err, "no application protocol")
 
 	var names []string
-	for _, version := range []protocol.Version{protocol.Version2, protocol.Version3, protocol.Version4} {
+	for _, version := range []protocol.Version{protocol.Version3, protocol.Version4} {
 		names = append(names, formatProtocolName(version, dialer.NetworkID))
 		_, err = dialWithProtocols(t, dialer, names...)
 		require.NoError(t, err)
@@ -70,7 +70,7 @@ func TestRequestOnTheConnectionOfAnotherTrafficClassIsRefused(t *testing.T) {
 	defer dialer.Listener.Close()
 	mesh, _ := startMesh(t, listener, peertest.GetEndpoint(dialer).ID)
 	mesh.HandleRequest(peer.TypeSnapshotChunk, echoRequest)
-	control, err := dialWithProtocols(t, dialer, formatProtocolName(protocol.Version2, dialer.NetworkID))
+	control, err := dialWithProtocols(t, dialer, formatProtocolName(protocol.Version3, dialer.NetworkID))
 	require.NoError(t, err)
 	header := [14]byte{kindRequest, byte(peer.TypeSnapshotChunk)}
 	_, err = control.Write(header[:])

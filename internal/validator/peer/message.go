@@ -43,13 +43,8 @@ const (
 	TypeHistoryRanges
 )
 
-// One-way messages of the overload control.
-const (
-	// TypePadding measures the bandwidth. Its receiver discards it.
-	TypePadding MessageType = iota + 30
-	// TypeResourceLimit is discarded too. Validators of release 0.2.0 send it during a rolling upgrade.
-	TypeResourceLimit
-)
+// TypePadding is a one-way message that measures the bandwidth. Its receiver discards it. The value 31 is reserved.
+const TypePadding MessageType = 30
 
 // The exchange of pooled bundles.
 const (
@@ -97,7 +92,6 @@ type typeSpec struct {
 var typeSpecs = map[MessageType]typeSpec{
 	TypeBundle:            {"bundle", classBundles, 8 * mebibyte, 0},
 	TypePadding:           {"padding", classFetch, maxPaddingBytes, 0},
-	TypeResourceLimit:     {"resource_limit", classControl, 4, 0},
 	TypeInventory:         {"inventory", classControl, 2 * mebibyte, 0},
 	TypeBundleFetch:       {"bundle_fetch", classControl, 16 * kibibyte, kibibyte},
 	TypeBodyFetch:         {"body_fetch", classFetch, 64 * kibibyte, 16 * mebibyte},
@@ -125,14 +119,11 @@ func (t MessageType) String() string {
 	return fmt.Sprintf("unknown(%d)", uint8(t))
 }
 
-// getMinVersion returns the handshake version of the first release that knows the type. An older
+// getMinVersion returns the handshake version of the first supported release that knows the type. An older
 // release would close the connection on it.
 func (t MessageType) getMinVersion() protocol.Version {
 	if t > TypeGenesisLease {
 		return protocol.Version4
 	}
-	if t >= TypeInventory {
-		return protocol.Version3
-	}
-	return protocol.Version2
+	return protocol.Version3
 }

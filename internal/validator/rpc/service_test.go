@@ -186,11 +186,10 @@ func TestSubmitReportsEachTransactionAndOverload(t *testing.T) {
 	require.Equal(t, time.Second, delay)
 }
 
-func TestOrderFieldsAreIgnoredUntilVersion3(t *testing.T) {
+func TestOrderFieldsAreRefused(t *testing.T) {
 	node := startNode(t, ledgertest.NewPair(t, ledgertest.Options{}).Kestrel)
 	callMethod(t, node.service.SubmitTransactions, &proofrelayv1.SubmitTransactionsRequest{})
 	for _, request := range []*proofrelayv1.SubmitTransactionsRequest{{MaxHeight: new(uint64(0))}, {KeepSenderOrder: true}} {
-		require.NoError(t, checkOrderFields(request, protocol.Version2))
 		requireFailure(t, node.service.SubmitTransactions, request, connect.CodeInvalidArgument, "account sequences")
 	}
 }

@@ -13,7 +13,6 @@ import type { Party } from "./trust.ts";
 const NO_SOCKET_LIFETIME_MS = 60_000;
 /** How long an endpoint may take to index a block that another one has just proven. */
 const INDEX_WAIT_MS = 3000;
-const MAX_UINT32 = 2 ** 32 - 1;
 
 export interface Transports {
   fetch: typeof fetch;
@@ -76,7 +75,7 @@ export class Endpoint {
     } catch (error) {
       if (!(error instanceof NoSocketError)) throw error;
       const url = `${this.url}/proofrelay.v1.GatewayService/WatchTransaction`;
-      yield* callStream(url, { ...request, maxHeartbeatIntervalMs: MAX_UINT32 }, { fetch: this.#fetch, signal });
+      yield* callStream(url, request, { fetch: this.#fetch, signal });
     }
   }
 

@@ -240,9 +240,9 @@ await test("the installed package on a devnet", { timeout: 900_000 }, async (con
     const [kestrel] = network.ledgers;
     const retired = [1, 2, 3].map((index) => readKey(`kestrel/validator/${index}/validator`));
     const removals = retired.map(({ publicKey }) => `--remove ${hex.encode(publicKey)}`).join(" ");
-    await runCommand(`validator-set propose --ledger kestrel ${removals} --output change.toml`);
-    for (const index of [0, 1, 2]) await runCommand(`validator-set approve change.toml --key devnet/kestrel/validator/${index}/validator.key --output ${index}.approval`);
-    await runCommand("validator-set update change.toml 0.approval 1.approval 2.approval");
+    await runCommand(`governance propose validators --ledger kestrel ${removals} --output change.toml`);
+    for (const index of [0, 1, 2]) await runCommand(`governance approve change.toml --key devnet/kestrel/validator/${index}/validator.key --output ${index}.approval`);
+    await runCommand("governance submit change.toml 0.approval 1.approval 2.approval");
 
     let verified;
     do {

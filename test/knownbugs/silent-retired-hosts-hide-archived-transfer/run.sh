@@ -16,11 +16,11 @@ is_pruned() {
 # Usage: change_set NAME APPROVER_COUNT FLAGS...
 change_set() {
   {
-    proofrelay validator-set propose --ledger kestrel "${@:3}" --output "$1.toml"
+    proofrelay governance propose validators --ledger kestrel "${@:3}" --output "$1.toml"
     for ((index = 0; index < $2; index++)); do
-      proofrelay validator-set approve "$1.toml" --key "devnet/kestrel/validator/$index/validator.key" --output "$1.$index.approval"
+      proofrelay governance approve "$1.toml" --key "devnet/kestrel/validator/$index/validator.key" --output "$1.$index.approval"
     done
-    proofrelay validator-set update "$1.toml" "$1".*.approval --wait-timeout 40s
+    proofrelay governance submit "$1.toml" "$1".*.approval --wait-timeout 40s
   } >change.log 2>&1 || fail_setup "set change $1: $(tail -n 1 change.log)"
 }
 start_devnet --validators 7 --relayers 1 --explorer=false --block-intervals 250ms,1s

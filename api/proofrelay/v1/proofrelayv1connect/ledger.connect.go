@@ -117,7 +117,7 @@ type LedgerServiceClient interface {
 	// ListChannels pages through this ledger's outgoing channels, without proof.
 	ListChannels(context.Context, *connect.Request[v1.ListChannelsRequest]) (*connect.Response[v1.ListChannelsResponse], error)
 	// GetSentBatch returns an outgoing batch, even if its block is pruned. A validator has it while it is in flight,
-	// and a gateway as long as its settlements. Otherwise it fails with `out_of_range`. Release 0.2.0 lacks it.
+	// and a gateway as long as its settlements. Otherwise it fails with `out_of_range`.
 	GetSentBatch(context.Context, *connect.Request[v1.GetSentBatchRequest]) (*connect.Response[v1.GetSentBatchResponse], error)
 	// GetPayments tells which payment IDs of one sender are used, and in which blocks. A validator gives its own signed
 	// answer, and a gateway those of several validators.
@@ -382,7 +382,7 @@ type LedgerServiceHandler interface {
 	// ListChannels pages through this ledger's outgoing channels, without proof.
 	ListChannels(context.Context, *connect.Request[v1.ListChannelsRequest]) (*connect.Response[v1.ListChannelsResponse], error)
 	// GetSentBatch returns an outgoing batch, even if its block is pruned. A validator has it while it is in flight,
-	// and a gateway as long as its settlements. Otherwise it fails with `out_of_range`. Release 0.2.0 lacks it.
+	// and a gateway as long as its settlements. Otherwise it fails with `out_of_range`.
 	GetSentBatch(context.Context, *connect.Request[v1.GetSentBatchRequest]) (*connect.Response[v1.GetSentBatchResponse], error)
 	// GetPayments tells which payment IDs of one sender are used, and in which blocks. A validator gives its own signed
 	// answer, and a gateway those of several validators.

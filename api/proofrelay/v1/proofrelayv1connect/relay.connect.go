@@ -60,7 +60,7 @@ const (
 
 // RelayServiceClient is a client for the proofrelay.v1.RelayService service.
 type RelayServiceClient interface {
-	// Is LedgerService.WaitForBlock, and adds the first page of both listings. Release 0.2.0 lacks it.
+	// Is LedgerService.WaitForBlock, and adds the first page of both listings.
 	WaitForListings(context.Context, *connect.Request[v1.WaitForListingsRequest]) (*connect.Response[v1.WaitForListingsResponse], error)
 	// Lists the batches that this ledger has sent and not fully settled, by stream and batch index.
 	ListOutgoingBatches(context.Context, *connect.Request[v1.ListOutgoingBatchesRequest]) (*connect.Response[v1.ListOutgoingBatchesResponse], error)
@@ -195,7 +195,7 @@ func (c *relayServiceClient) SubmitRelay(ctx context.Context, req *connect.Reque
 
 // RelayServiceHandler is an implementation of the proofrelay.v1.RelayService service.
 type RelayServiceHandler interface {
-	// Is LedgerService.WaitForBlock, and adds the first page of both listings. Release 0.2.0 lacks it.
+	// Is LedgerService.WaitForBlock, and adds the first page of both listings.
 	WaitForListings(context.Context, *connect.Request[v1.WaitForListingsRequest]) (*connect.Response[v1.WaitForListingsResponse], error)
 	// Lists the batches that this ledger has sent and not fully settled, by stream and batch index.
 	ListOutgoingBatches(context.Context, *connect.Request[v1.ListOutgoingBatchesRequest]) (*connect.Response[v1.ListOutgoingBatchesResponse], error)
