@@ -188,10 +188,17 @@ func (l *Ledger) buildTransaction(
 
 // countValidityBlocks rounds validity up to whole blocks, but not beyond maxValidity.
 func (l *Ledger) countValidityBlocks(validity, maxValidity time.Duration) (uint64, error) {
-	if validity <= 0 || validity > maxValidity {
-		return 0, protocol.Rejectf(protocol.CodeInvalidField, "validity", validity, "expected a positive duration of at most %s", maxValidity)
+	if err := validateValidity(validity, maxValidity); err != nil {
+		return 0, err
 	}
 	return min(l.schedule.CountBlocks(validity), uint64(maxValidity/l.schedule.BlockInterval)), nil
+}
+
+func validateValidity(validity, maxValidity time.Duration) error {
+	if validity <= 0 || validity > maxValidity {
+		return protocol.Rejectf(protocol.CodeInvalidField, "validity", validity, "expected a positive duration of at most %s", maxValidity)
+	}
+	return nil
 }
 
 func (l *Ledger) newUpgradeRequiredError(feature string) error {

@@ -1,6 +1,11 @@
 package client
 
-import "time"
+import (
+	"cmp"
+	"time"
+
+	"github.com/proofrelay/proofrelay/protocol"
+)
 
 // WindowOptions has the durations of the payments of package payout.
 type WindowOptions struct {
@@ -8,4 +13,9 @@ type WindowOptions struct {
 	Validity time.Duration
 	// Timeout is how long each transfer can be credited. Zero selects DefaultTimeout.
 	Timeout time.Duration
+}
+
+// Validate returns the rejection with which signing would refuse every payment that has these durations, or nil.
+func (o WindowOptions) Validate() error {
+	return cmp.Or(validateValidity(cmp.Or(o.Validity, DefaultValidity), protocol.MaxValidity), validateTimeout(cmp.Or(o.Timeout, DefaultTimeout)))
 }

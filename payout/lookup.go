@@ -89,7 +89,7 @@ func (p *Payer) findEarlierPayments(ctx context.Context, entries []*Entry) error
 	search := migrate.Search{
 		Ledger: o.Ledger, Sender: p.publicKey, Store: o.Store, LastHeight: p.firstPaymentIDHeight - 1, Validity: o.Window.Validity,
 		IsMemoID: o.IsMemoID, NormalizeID: o.NormalizeID, ListPaymentIDs: o.ListPaymentIDs, FirstHeight: o.FirstHeight,
-		SkipHistory: o.SkipHistory, AllowRepeats: o.AllowRepeats, OnHistory: o.OnHistory, OnLongSearch: o.OnLongSearch,
+		SkipHistory: o.SkipHistory, AllowRepeats: o.AllowRepeats, OnHistory: o.OnHistory, OnGap: o.OnGap, OnLongSearch: o.OnLongSearch,
 	}
 	findings, historyErr, err := search.FindPayments(ctx, withdrawals)
 	for index, finding := range findings {
@@ -174,5 +174,9 @@ func (p *Payer) CheckUnusedIDs(ctx context.Context, ids []string) (unusedHeight 
 				"is cancelled by transaction %s", entry.TransactionID), ErrReusedID)
 		}
 	}
-	return unusedHeight, cmp.Or(summarizeFailures(entries), err)
+	// A caller may continue after an outage, so the outage of one ID must not hide that another is used.
+	used := slices.DeleteFunc(slices.Clone(entries), func(entry *Entry) bool {
+		return errors.Is(entry.Failure, client.ErrUnavailable) && !errors.Is(entry.Failure, client.ErrPaymentUnproven)
+	})
+	return unusedHeight, cmp.Or(summarizeFailures(used), summarizeFailures(entries), err)
 }

@@ -78,6 +78,9 @@ type Options struct {
 	AllowRepeats bool
 	// OnHistory, if set, is called about once a second while a long range of blocks is read.
 	OnHistory func(height, lastHeight uint64)
+	// OnGap, if set, makes the search skip each range of blocks that every endpoint has pruned, and is called with it. A payment
+	// in such a range is missed, unless the store has it. The blocks before and after it are still searched.
+	OnGap func(firstHeight, lastHeight uint64)
 	// OnLongSearch, if set, is called before many new withdrawals are each compared with many payments whose ID the
 	// store lacks. It must not use the store.
 	OnLongSearch func(withdrawalCount, paymentCount int)
@@ -95,10 +98,13 @@ type Payer struct {
 	firstPaymentIDHeight uint64
 }
 
-// Open returns a payer. It refuses the store of another sender or network, and makes no request.
+// Open returns a payer. It refuses an invalid Window and the store of another sender or network, and makes no request.
 func Open(options Options) (*Payer, error) {
 	if options.Ledger.Identity().NetworkID.IsZero() {
 		return nil, client.ErrNetworkFileOutdated
+	}
+	if err := options.Window.Validate(); err != nil {
+		return nil, err
 	}
 	if options.Signer == nil {
 		options.Signer = options.Key.Signer()

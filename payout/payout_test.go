@@ -16,6 +16,7 @@ import (
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/internal/devnet/devnettest"
+	"github.com/proofrelay/proofrelay/internal/migrate"
 	"github.com/proofrelay/proofrelay/payout/store"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -41,13 +42,13 @@ func startPayoutTest(t *testing.T, edits ...func(*devnet.Options)) *payoutTest {
 	ctx, cancel := context.WithTimeout(t.Context(), payoutTimeout)
 	t.Cleanup(cancel)
 	p := &payoutTest{t: t, ctx: ctx, network: network, Options: Options{Ledger: network.Kestrel, Key: protocol.GeneratePrivateKey()}}
-	p.fundSender(initialBalance)
+	p.fundSender(initialBalance, "uusd")
 	return p
 }
 
-func (p *payoutTest) fundSender(amount uint64) {
+func (p *payoutTest) fundSender(amount uint64, denom string) {
 	funding, err := p.Ledger.SignSend(p.ctx, p.network.LoadAccount(p.t, "alice"), client.PaymentRequest{
-		Receiver: protocol.FormatAddress("kestrel", p.Key.Address()), Denom: "uusd", Amount: protocol.NewAmount(amount),
+		Receiver: protocol.FormatAddress("kestrel", p.Key.Address()), Denom: denom, Amount: protocol.NewAmount(amount),
 	})
 	require.NoError(p.t, err)
 	_, err = p.Ledger.SubmitAndWait(p.ctx, funding, client.WaitOptions{})
@@ -221,6 +222,28 @@ func TestPaymentUnderTheExactSpellingCounts(t *testing.T) {
 	p.requireSpent(1 + paymentFee)
 }
 
+func TestOutageOfOneIDDoesNotHideThatAnotherIsUsed(t *testing.T) {
+	p := startPayoutTest(t)
+	pending, paid := newWithdrawal("pending", "kestrel", 1), newWithdrawal("paid", "kestrel", 10)
+	p.requireState(p.openPayer(), StatePaid, paid)
+
+	// An earlier release has signed a transaction that can still execute.
+	payer := p.openPayer()
+	payer.firstPaymentIDHeight = 2
+	withheld, err := p.Ledger.SignSend(p.ctx, p.Key, client.PaymentRequest{Receiver: pending.Receiver, Denom: pending.Denom, Amount: pending.Amount})
+	require.NoError(t, err)
+	ids, err := migrate.LoadDistinctIDs(payer.options.Store, payer.options.NormalizeID)
+	require.NoError(t, err)
+	record := migrate.Record{Withdrawal: migrate.Withdrawal(pending), State: migrate.StateSigned, Transaction: withheld}
+	require.NoError(t, migrate.ImportJournal(payer.options.Store, ids, []migrate.Entry{{Record: record}}))
+
+	_, err = payer.CheckUnusedIDs(p.ctx, []string{pending.ID})
+	require.ErrorIs(t, err, client.ErrUnavailable)
+	_, err = payer.CheckUnusedIDs(p.ctx, []string{pending.ID, paid.ID})
+	require.ErrorIs(t, err, ErrReusedID)
+	require.NotErrorIs(t, err, client.ErrUnavailable)
+}
+
 func TestRefusedSignaturesAreNotSubmitted(t *testing.T) {
 	p := startPayoutTest(t)
 	refusal := errors.New("refused")
@@ -265,16 +288,22 @@ func TestLedgerBeforeVersion4IsRefused(t *testing.T) {
 
 func TestUnpayableBacklogDoesNotBlockOtherWithdrawals(t *testing.T) {
 	p := startPayoutTest(t)
+	p.fundSender(1_000_000, "uwbtc")
+	p.executeProposal("kestrel", "pause --denom uwbtc")
 	withdrawals := []Withdrawal{newWithdrawal("funded", "kestrel", 1)}
 	for index := range 3000 {
-		withdrawals = append(withdrawals, newWithdrawal(fmt.Sprint(index), "kestrel", 2*initialBalance))
-		withdrawals[index+1].Denom = []string{"uusd", "ukes", "ueur"}[index%3]
+		// These are underfunded, unfunded, unlisted and paused.
+		withdrawal := newWithdrawal(fmt.Sprint(index), "kestrel", 2*initialBalance)
+		if withdrawal.Denom = []string{"uusd", "ukes", "ueur", "uwbtc"}[index%4]; withdrawal.Denom == "uwbtc" {
+			withdrawal.Receiver, withdrawal.Amount = protocol.FormatAddress("osprey", protocol.Address{1}), protocol.NewAmount(1)
+		}
+		withdrawals = append(withdrawals, withdrawal)
 	}
 	payer := p.openPayer()
 	for _, entry := range p.runToState(payer, StatePaid, withdrawals...)[1:] {
 		require.Equal(t, StateUnsigned, entry.State)
 		require.Error(t, entry.Failure)
 	}
-	p.fundSender(2 * initialBalance)
+	p.fundSender(2*initialBalance, "uusd")
 	p.runToState(payer, StatePaid, withdrawals[1:]...)
 }

@@ -118,6 +118,22 @@ func TestNewDatabaseNeedsNoEarlierBlocks(t *testing.T) {
 	require.Equal(t, map[string]int{outcomePaid: paymentsPerRun}, c.closeWithdrawals(c.openExchange(nil)))
 }
 
+// Signing would refuse each withdrawal, and the example would close it as invalid.
+func TestInvalidDurationIsRefusedAtTheStart(t *testing.T) {
+	c := startPayerTest(t)
+	c.payerOptions.Store = c.createDatabase(nil).db
+	for window, expected := range map[client.WindowOptions]string{
+		{Validity: time.Hour}:       "validity",
+		{Validity: -time.Second}:    "validity",
+		{Timeout: 9999 * time.Hour}: "timeout",
+		{Timeout: -time.Second}:     "timeout",
+	} {
+		c.payerOptions.Window = window
+		_, err := openPayer(c.ctx, c.payerOptions)
+		require.ErrorContains(t, err, expected)
+	}
+}
+
 func TestNewWithdrawalInterruptsARound(t *testing.T) {
 	c := startPayerTest(t)
 	// Without a relayer, the rounds continue until one is interrupted.

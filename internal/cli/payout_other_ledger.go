@@ -55,6 +55,12 @@ func (a *application) newOtherLedgerGuard(flags *payoutFlags, firstLedgerID, fir
 	g.options = flags.Options
 	g.options.Ledger, g.options.Store, g.options.FirstHeight = other, store.WithPrefix(flags.Store, otherLedgerPrefix), 0
 	g.options.OnHistory = a.newHistoryPrinter(other)
+	// The height of --first-height is one of the paying ledger, so here either flag skips what every endpoint has pruned.
+	if flags.FirstHeight != 0 || flags.ledgerID != "" {
+		g.options.OnGap = func(firstHeight, lastHeight uint64) {
+			g.printProgress("Blocks %d to %d of ledger %s are pruned, and were not searched.", firstHeight, lastHeight, other.ID())
+		}
+	}
 	return g
 }
 
@@ -124,21 +130,19 @@ func (g *otherLedgerGuard) checkUnusedIDs(ctx context.Context, ids []string) (un
 		}
 	}
 	unusedHeight, err = g.payer.CheckUnusedIDs(ctx, ids)
-	unread, isUnread := errors.AsType[*migrate.UnreadBlockError](err)
-	if isUnread && errors.Is(err, client.ErrHistoryPruned) && (g.flags.FirstHeight != 0 || g.selectingDenom == "") {
-		// The heights of --first-height are those of the paying ledger, so here either flag skips what every endpoint has pruned.
-		if g.options.FirstHeight, err = other.FindOldestHeightFrom(ctx, unread.Height+1); err == nil {
-			g.printProgress("Blocks %d to %d of ledger %s are pruned, and were not searched.", unread.Height, g.options.FirstHeight-1, other.ID())
-			g.payer = nil
-			return g.checkUnusedIDs(ctx, ids)
-		}
-	}
+	_, isUnread := errors.AsType[*migrate.UnreadBlockError](err)
 	switch {
 	case err == nil:
 		return unusedHeight, nil
 	case errors.Is(err, client.ErrPaymentUnproven):
 		// A quorum attests that an ID is used, so --ledger must not skip this error.
 	case errors.Is(err, client.ErrUnavailable) && g.selectingDenom == "" && ctx.Err() == nil:
+		if isUnread && !g.options.SkipHistory {
+			// The ledger answers, so the run keeps looking up payment IDs there.
+			g.printProgress("Not all blocks of ledger %s were searched for the new ids: %v", other.ID(), err)
+			g.options.SkipHistory, g.payer = true, nil
+			return g.checkUnusedIDs(ctx, ids)
+		}
 		g.printProgress("Ledger %s was not searched for the new ids: %v", other.ID(), err)
 		g.isUnreachable = true
 		return 0, nil

@@ -31,9 +31,9 @@ type attribution struct {
 	added map[string][]Record
 }
 
-// attributePayments sets the Records of each of findings, and its Err for ErrUnattributedPayment. Only if isComplete does it
+// attributePayments sets the Records of each of findings, and its Err for ErrUnattributedPayment. Only with includesChanged does it
 // search for payments that have an ID of withdrawals and other contents, because that is slow and matters only before signing.
-func (s *Search) attributePayments(ctx context.Context, tx store.Transaction, withdrawals []Withdrawal, findings []Finding, isComplete bool) error {
+func (s *Search) attributePayments(ctx context.Context, tx store.Transaction, withdrawals []Withdrawal, findings []Finding, includesChanged bool) error {
 	keys := make([]string, len(withdrawals))
 	for index, withdrawal := range withdrawals {
 		keys[index] = s.NormalizeID(withdrawal.ID)
@@ -59,7 +59,7 @@ func (s *Search) attributePayments(ctx context.Context, tx store.Transaction, wi
 			return err
 		}
 	}
-	if isComplete && !s.IsMemoID {
+	if includesChanged && !s.IsMemoID {
 		if err := a.attributeChangedPayments(ctx); err != nil {
 			return err
 		}

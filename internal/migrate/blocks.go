@@ -110,24 +110,66 @@ func markRead(tx store.Transaction, read heightRange) error {
 }
 
 // readBlocks stores the payments of those heights that the store lacks. It uses no gateway's index, because nothing
-// proves one complete.
-func (s *Search) readBlocks(ctx context.Context, heights heightRange) error {
+// proves one complete. gaps has the ranges that it has passed with OnGap, in ascending order and without adjacent ones.
+func (s *Search) readBlocks(ctx context.Context, heights heightRange) (gaps []heightRange, _ error) {
 	var unread []heightRange
 	err := s.Store.View(func(tx store.Transaction) (err error) {
 		unread, err = listUnreadRanges(tx, heights)
 		return err
 	})
-	for index := 0; index < len(unread) && err == nil; index++ {
-		err = s.readPayments(ctx, unread[index], func(payments []*payment, height uint64) error {
-			if s.OnHistory != nil && height < unread[index].LastHeight {
-				s.OnHistory(height, heights.LastHeight)
+	// archiveErr names the first passed block that a failing endpoint may retain.
+	var archiveErr error
+	for _, remaining := range unread {
+		for err == nil && !remaining.isEmpty() {
+			err = s.readPayments(ctx, remaining, func(payments []*payment, height uint64) error {
+				if s.OnHistory != nil && height < remaining.LastHeight {
+					s.OnHistory(height, heights.LastHeight)
+				}
+				read := heightRange{remaining.FirstHeight, height}
+				remaining.FirstHeight = height + 1
+				return s.Store.Update(func(tx store.Transaction) error { return errors.Join(s.putPayments(tx, payments), markRead(tx, read)) })
+			})
+			if s.OnGap == nil || (!errors.Is(err, client.ErrHistoryPruned) && !errors.Is(err, client.ErrArchiveUnavailable)) {
+				break
 			}
-			read := heightRange{unread[index].FirstHeight, height}
-			unread[index].FirstHeight = height + 1
-			return s.Store.Update(func(tx store.Transaction) error { return errors.Join(s.putPayments(tx, payments), markRead(tx, read)) })
-		})
+			gap, gapErr := s.findGap(ctx, remaining, err)
+			if gap.isEmpty() {
+				return gaps, cmp.Or(archiveErr, gapErr)
+			}
+			if gapErr == nil {
+				s.OnGap(gap.FirstHeight, gap.LastHeight)
+			}
+			remaining.FirstHeight, archiveErr, err = gap.LastHeight+1, cmp.Or(archiveErr, gapErr), nil
+			if last := len(gaps) - 1; last >= 0 && gaps[last].LastHeight+1 == gap.FirstHeight {
+				gaps[last].LastHeight = gap.LastHeight
+			} else {
+				gaps = append(gaps, gap)
+			}
+		}
 	}
-	return err
+	return gaps, cmp.Or(archiveErr, err)
+}
+
+// findGap returns the missing blocks at the start of heights, whose download has failed with readErr. The error is nil only
+// if the range is not empty and every endpoint lacks it. With an error, the blocks after the range can still be read.
+func (s *Search) findGap(ctx context.Context, heights heightRange, readErr error) (heightRange, error) {
+	var gap client.Gap
+	err := readErr
+	if errors.Is(readErr, client.ErrHistoryPruned) {
+		if gap, err = s.Ledger.FindGap(ctx, heights.FirstHeight); err == nil && gap.NextHeight <= heights.FirstHeight {
+			err = fmt.Errorf("%w: the endpoints now have the block", client.ErrUnavailable)
+		}
+		if err != nil {
+			err = &UnreadBlockError{Height: heights.FirstHeight, err: err}
+		}
+	}
+	if err != nil {
+		var searchErr error
+		if gap.NextHeight, searchErr = s.Ledger.FindOldestHeightFrom(ctx, heights.FirstHeight); searchErr != nil {
+			gap.NextHeight = heights.FirstHeight
+		}
+	}
+	return heights.intersect(heightRange{heights.FirstHeight, gap.NextHeight - 1}), err
 }
 
 // readPayments periodically calls commit with the sender's payments since the previous call, up to height. It also

@@ -18,6 +18,9 @@ const distinctIDsTable store.Table[string] = "v1/distinct_ids"
 // distinctKeyPrefix has capitals, so no normalized ID starts with it.
 const distinctKeyPrefix = "ID/"
 
+// maxSharpSCount bounds the result of listSharpSSpellings, whose length doubles with each pair.
+const maxSharpSCount = 4
+
 // DistinctIDs normalizes the IDs of the payout command. It keeps apart those that the current normalization makes
 // equal, although one journal of release 0.2.0 has a payment for each.
 type DistinctIDs struct {
@@ -59,10 +62,11 @@ func (d *DistinctIDs) NormalizeID(id string) string {
 // are those of the common spellings of id, except for spellings that name another payment.
 func (d *DistinctIDs) ListPaymentIDs(id string) []string {
 	texts := []string{SimplifyID(id)}
-	if len([]rune(id)) == len(id) {
+	if len([]rune(id)) == len(id) && !strings.Contains(texts[0], "ss") {
 		return texts
 	}
-	for _, spelling := range []string{id, cases.Lower(language.Und).String(id), cases.Upper(language.Und).String(id)} {
+	lowercase := cases.Lower(language.Und).String(id)
+	for _, spelling := range append([]string{id, lowercase, cases.Upper(language.Und).String(id)}, listSharpSSpellings(lowercase)...) {
 		for _, form := range []norm.Form{norm.NFC, norm.NFD} {
 			text := SimplifyID(form.String(spelling))
 			if key, isDistinct := d.keys[text]; !slices.Contains(texts, text) && (!isDistinct || key == d.NormalizeID(id)) {
@@ -71,6 +75,21 @@ func (d *DistinctIDs) ListPaymentIDs(id string) []string {
 		}
 	}
 	return texts
+}
+
+// listSharpSSpellings returns the texts whose capitals equal those of lowercase, because they have ß for some of its first
+// maxSharpSCount pairs of s. It includes lowercase itself.
+func listSharpSSpellings(lowercase string) []string {
+	parts := strings.SplitN(lowercase, "ss", maxSharpSCount+1)
+	spellings := parts[:1]
+	for _, part := range parts[1:] {
+		var longer []string
+		for _, prefix := range spellings {
+			longer = append(longer, prefix+"ss"+part, prefix+"ß"+part)
+		}
+		spellings = longer
+	}
+	return spellings
 }
 
 // addJournal must be called before the import of entries.

@@ -15,6 +15,7 @@ func TestNonceTextsAreThoseOfRelease020(t *testing.T) {
 	require.Equal(t, []string{"jose\u0301", "jos\u00e9"}, ids.ListPaymentIDs("Jose\u0301"))
 	require.Equal(t, []string{"ος", "οσ"}, ids.ListPaymentIDs("Ος"))
 	require.Equal(t, []string{"7"}, ids.ListPaymentIDs("007.0"))
+	require.Equal(t, []string{"strasse-kasse", "strasse-kaße", "straße-kasse", "straße-kaße"}, ids.ListPaymentIDs("STRASSE-KASSE"))
 }
 
 func TestIDsOfOneJournalStayDistinct(t *testing.T) {
@@ -31,6 +32,7 @@ func TestIDsOfOneJournalStayDistinct(t *testing.T) {
 	require.NotEqual(t, ids.NormalizeID("Weiss"), ids.NormalizeID("Weiß"))
 	require.Equal(t, "weiss", ids.NormalizeID("WEISS"))
 	require.Equal(t, []string{"weiß"}, ids.ListPaymentIDs("Weiß"))
+	require.Equal(t, []string{"weiss"}, ids.ListPaymentIDs("Weiss"))
 	require.Equal(t, ids.NormalizeID("Fuss"), ids.NormalizeID("Fuß"))
 }
 

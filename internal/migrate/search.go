@@ -32,6 +32,7 @@ type Search struct {
 	SkipHistory    bool
 	AllowRepeats   bool
 	OnHistory      func(height, lastHeight uint64)
+	OnGap          func(firstHeight, lastHeight uint64)
 	OnLongSearch   func(withdrawalCount, paymentCount int)
 }
 
@@ -65,7 +66,10 @@ func (s *Search) FindPayments(ctx context.Context, withdrawals []Withdrawal) (fi
 	if s.SkipHistory {
 		searched.FirstHeight = searched.LastHeight + 1
 	}
-	if historyErr = s.readBlocks(ctx, searched); historyErr == nil && tip.Height() < s.LastHeight {
+	gaps, historyErr := s.readBlocks(ctx, searched)
+	// A caller with OnGap may continue despite unread blocks, so it must learn all that the other blocks show.
+	isBestEffort := s.OnGap != nil && historyErr != nil
+	if historyErr == nil && tip.Height() < s.LastHeight {
 		historyErr = fmt.Errorf("%w: ledger %s is at height %d, and payments of earlier releases can execute until height %d",
 			client.ErrUnavailable, s.Ledger.ID(), tip.Height(), s.LastHeight)
 	}
@@ -76,10 +80,13 @@ func (s *Search) FindPayments(ctx context.Context, withdrawals []Withdrawal) (fi
 		if err != nil {
 			return err
 		}
+		unread = slices.DeleteFunc(unread, func(heights heightRange) bool {
+			return slices.ContainsFunc(gaps, func(gap heightRange) bool { return gap.intersect(heights) == heights })
+		})
 		if len(unread) > 0 {
 			historyErr = cmp.Or(historyErr, fmt.Errorf("%w: the store has lost block %d", client.ErrUnavailable, unread[0].FirstHeight))
 		}
-		return s.attributePayments(ctx, tx, withdrawals, findings, historyErr == nil)
+		return s.attributePayments(ctx, tx, withdrawals, findings, historyErr == nil || isBestEffort)
 	})
 	if err == nil {
 		err = s.refreshFindings(ctx, findings, tip.Height())

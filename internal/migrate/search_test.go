@@ -38,18 +38,20 @@ type searchTest struct {
 	t       *testing.T
 	network *devnettest.Network
 	key     protocol.PrivateKey
-	// retainedHeight is the first block that Search.Ledger can download.
-	retainedHeight atomic.Uint64
+	// retainedHeight is the first block that Search.Ledger can download, apart from those up to archivedHeight.
+	retainedHeight, archivedHeight atomic.Uint64
 }
 
-func startSearchTest(t *testing.T) *searchTest {
+// startSearchTest adds gateways to the network file of Search.Ledger.
+func startSearchTest(t *testing.T, gateways ...string) *searchTest {
 	t.Parallel()
 	s := &searchTest{t: t, network: devnettest.Start(t, func(options *devnet.Options) { options.SetValidatorCount(1) })}
 	s.key = s.network.LoadAccount(t, "alice")
 	config, err := client.LoadNetwork(s.network.NetworkPath())
 	require.NoError(t, err)
+	config.Gateways = append(config.Gateways, gateways...)
 	opened, err := client.New(config, client.WithTransportWrapper(func(honest http.RoundTripper) http.RoundTripper {
-		return pruningTransport{honest, &s.retainedHeight}
+		return pruningTransport{honest, s}
 	}))
 	require.NoError(t, err)
 	t.Cleanup(opened.Close)
@@ -62,7 +64,7 @@ func startSearchTest(t *testing.T) *searchTest {
 
 type pruningTransport struct {
 	http.RoundTripper
-	retainedHeight *atomic.Uint64
+	*searchTest
 }
 
 func (p pruningTransport) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -74,7 +76,13 @@ func (p pruningTransport) RoundTrip(request *http.Request) (*http.Response, erro
 	if err = errors.Join(err, request.Body.Close(), proto.Unmarshal(body, &query)); err != nil {
 		return nil, err
 	}
-	if request.Body = io.NopCloser(bytes.NewReader(body)); query.GetFirstHeight() >= p.retainedHeight.Load() {
+	isArchived := query.GetFirstHeight() <= p.archivedHeight.Load()
+	if isArchived {
+		query.MaxBlocks = 1
+		body, _ = proto.Marshal(&query)
+		request.ContentLength = int64(len(body))
+	}
+	if request.Body = io.NopCloser(bytes.NewReader(body)); isArchived || query.GetFirstHeight() >= p.retainedHeight.Load() {
 		return p.RoundTripper.RoundTrip(request)
 	}
 	recorder := httptest.NewRecorder()
@@ -174,6 +182,101 @@ func TestGapNeedsAFirstHeightInEachSearch(t *testing.T) {
 	s.FirstHeight = 1_000_000
 	_, _, err := s.FindPayments(t.Context(), []Withdrawal{unpaid})
 	require.ErrorContains(t, err, "may belong to another ledger")
+}
+
+func TestSearchPassesAGapAndKeepsThePaymentsAroundIt(t *testing.T) {
+	failedGateway := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		writer.WriteHeader(http.StatusServiceUnavailable)
+	}))
+	t.Cleanup(failedGateway.Close)
+	for name, test := range map[string]struct {
+		gateways    []string
+		expectedErr error
+	}{
+		"every endpoint lacks the gap": {},
+		"a failed gateway may have it": {[]string{failedGateway.URL}, client.ErrArchiveUnavailable},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startSearchTest(t, test.gateways...)
+			before, after := newWithdrawal("before", 1), newWithdrawal("after", 100)
+			beforeID := s.executeSend(before)
+			gap := heightRange{FirstHeight: s.LastHeight + 1}
+			s.executeSend(newWithdrawal("pruned", 10))
+			gap.LastHeight = s.LastHeight
+			afterID := s.executeSend(after)
+			s.archivedHeight.Store(gap.FirstHeight - 1)
+			s.retainedHeight.Store(gap.LastHeight + 1)
+
+			var reported []heightRange
+			s.OnGap = func(firstHeight, lastHeight uint64) {
+				reported = append(reported, heightRange{firstHeight, lastHeight})
+			}
+			require.ErrorIs(t, s.findPayment(newWithdrawal("new", 2)).Err, test.expectedErr)
+			if test.expectedErr == nil {
+				require.Equal(t, []heightRange{gap}, reported)
+			} else {
+				require.Empty(t, reported)
+			}
+			s.requirePaid(newWithdrawal("before", 2), before, beforeID)
+			s.requirePaid(newWithdrawal("after", 2), after, afterID)
+
+			// The gap stays unread for a search without OnGap.
+			s.OnGap = nil
+			require.Error(t, s.findPayment(newWithdrawal("new", 2)).Err)
+		})
+	}
+}
+
+// Release 0.2.0 kept one journal per file, so an ID can have records in several.
+func TestImportKeepsEveryRecordThatMayHavePaid(t *testing.T) {
+	s := startSearchTest(t)
+	paid := newWithdrawal("1", 1)
+	paidID := s.executeSend(paid)
+	expired := Record{Withdrawal: paid, State: StateSigned, Transaction: s.signSend(paid, 1)}
+	refunded := Record{Withdrawal: paid, State: StateRefunded, TransactionID: protocol.Hash{1}}
+	executed := Record{Withdrawal: paid, State: StateSigned, Transaction: s.signSend(paid, s.computeWindowEnd(2))}
+	reported := Record{Withdrawal: paid, State: StatePaid, TransactionID: paidID}
+	s.SkipHistory = true
+	for _, records := range [][]Record{
+		{expired, reported}, {reported, expired}, {refunded, reported}, {reported, refunded}, {expired, executed}, {executed, expired}, {refunded, executed},
+	} {
+		s.Store = openStore(t)
+		ids, err := LoadDistinctIDs(s.Store, s.NormalizeID)
+		require.NoError(t, err)
+		for _, record := range records {
+			require.NoError(t, ImportJournal(s.Store, ids, []Entry{{Record: record}}))
+		}
+		selected := SelectRecord(s.findPayment(paid).Records, func(Withdrawal) bool { return true })
+		require.Equal(t, [2]any{StatePaid, paidID}, [2]any{selected.State, selected.TransactionID})
+	}
+}
+
+// rolledBackStore replaces its contents by those of an older copy before the Update with the number failoverNumber.
+type rolledBackStore struct {
+	store.Store
+	olderCopy                   store.Store
+	updateCount, failoverNumber int
+}
+
+func (r *rolledBackStore) Update(update func(store.Transaction) error) error {
+	if r.updateCount++; r.updateCount == r.failoverNumber {
+		r.Store = r.olderCopy
+	}
+	return r.Store.Update(update)
+}
+
+func TestFailoverDuringASearchHidesNoPayment(t *testing.T) {
+	s := startSearchTest(t)
+	paid := newWithdrawal("1", 1)
+	paidID := s.executeSend(paid)
+	// The first Update stores blocks, and the last one attributes their payments.
+	for _, failoverNumber := range []int{1, 2} {
+		s.Store = &rolledBackStore{Store: openStore(t), olderCopy: openStore(t), failoverNumber: failoverNumber}
+		if finding := s.findPayment(paid); len(finding.Records) == 0 {
+			require.ErrorIs(t, finding.Err, client.ErrUnavailable)
+		}
+		s.requirePaid(paid, paid, paidID)
+	}
 }
 
 func TestMemoIDIsFoundWithAnyWindowAndOnlyForItsProgram(t *testing.T) {
