@@ -34,6 +34,8 @@ type CancelRequest struct {
 	Fee protocol.Amount
 	// ConfirmUnusual permits a Fee above 1,000 times the default, which is otherwise refused with ErrUnusual.
 	ConfirmUnusual bool
+	// OnRetry is that of WaitOptions, for CancelPayment.
+	OnRetry func(cause error)
 }
 
 // PaymentResult is the state of one request of PayAll or RunRound.
@@ -75,7 +77,7 @@ func (l *Ledger) Pay(ctx context.Context, signer crypto.Signer, request Transfer
 // status of whichever did: StateCancelled, or else the current state of the payment. Its errors are those of Pay,
 // except ErrPaymentConflict.
 func (l *Ledger) CancelPayment(ctx context.Context, signer crypto.Signer, request CancelRequest) (*Status, error) {
-	status, err := l.NewPaymentLoop(signer).completeOne(ctx, l.newCancel(request), WaitOptions{Until: StateSaved})
+	status, err := l.NewPaymentLoop(signer).completeOne(ctx, l.newCancel(request), WaitOptions{Until: StateSaved, OnRetry: request.OnRetry})
 	if errors.Is(err, ErrPaymentConflict) {
 		err = nil
 	}

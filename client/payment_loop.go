@@ -66,7 +66,10 @@ func (loop *PaymentLoop) RunRound(ctx context.Context, requests []TransferReques
 func (loop *PaymentLoop) completeOne(ctx context.Context, single *payment, options WaitOptions) (*Status, error) {
 	payments := []*payment{single}
 	var lastOutage error
-	recordOutage := func(_ []PaymentResult, outage error) { lastOutage = outage }
+	recordOutage := func(_ []PaymentResult, outage error) {
+		lastOutage = outage
+		options.reportRetry(outage)
+	}
 	err := loop.completeAll(ctx, payments, PayAllOptions{Until: options.Until, OnProgress: recordOutage}, options)
 	result := listResults(payments, options.Until)[0]
 	if result.IsDone {

@@ -16,12 +16,13 @@ import (
 
 // GetProof returns a proof of the state that GetStatus gives. It fails with ErrNoProof if no block of protocol
 // version 2 is known to have executed the transaction.
+// If another transaction has used the payment ID of reference, the proof is of that one.
 func (l *Ledger) GetProof(ctx context.Context, reference Reference) (*Proof, error) {
 	status, err := l.GetStatus(ctx, reference)
 	if err != nil {
 		return nil, err
 	}
-	if status.Included.Height == 0 {
+	if status = cmp.Or(status.Winner, status); status.Included.Height == 0 {
 		return nil, fmt.Errorf("%w: transaction %s is in state %s", ErrNoProof, status.ID, status.State)
 	}
 	proof, err := l.proveStatus(ctx, status)

@@ -21,6 +21,15 @@ type WaitOptions struct {
 	Until State
 	// OnProgress, if set, is called whenever State, Refundable or Decline changes.
 	OnProgress func(status *Status)
+	// OnRetry, if set, is called whenever an endpoint fails or refuses a transaction that is not included yet, for example
+	// in an overload. The call continues. OnRetry and OnProgress are never called concurrently.
+	OnRetry func(cause error)
+}
+
+func (o WaitOptions) reportRetry(cause error) {
+	if cause != nil && o.OnRetry != nil {
+		o.OnRetry(cause)
+	}
 }
 
 // SubmitAndWait submits signed and waits as Wait does. While the transaction is not included, it
@@ -76,6 +85,8 @@ type waiter struct {
 	lookupsOnce  sync.Once
 	// known, if not nil, is a status that was just proven. It replaces the first query.
 	known *Status
+	// lastOutage is the argument of the latest RecordOutage.
+	lastOutage error
 }
 
 type watchObserver = wait.Observer[*Status]
@@ -103,6 +114,9 @@ func (w *waiter) run(ctx context.Context) (*Status, error) {
 	}
 	removeWait(err)
 	status := new(*w.status.Load())
+	if ctx.Err() != nil && w.signed != nil && status.State == StateUnknown {
+		status.Cause = cmp.Or(status.Cause, w.lastOutage)
+	}
 	if err == nil && isSaved(status) && (status.Included.Height <= w.initialHeight || status.Included.Time.Before(startTime)) {
 		w.addEarlierSettlement(ctx, status)
 	}
@@ -174,6 +188,12 @@ func (w *waiter) RecordStatus(status *Status, source *Endpoint) (wait.Stage, tim
 		w.options.OnProgress(new(*status))
 	}
 	return stage, status.Included.Time
+}
+
+// RecordOutage implements wait.Transaction.
+func (w *waiter) RecordOutage(err error) {
+	w.lastOutage = err
+	w.options.reportRetry(err)
 }
 
 // SelectEndpoint prefers another operator to another process of the same one, and any working gateway to a validator.

@@ -92,6 +92,10 @@ func (w *waiter) runWait(ctx context.Context) (*Status, error) {
 		status, err = w.followWinner(ctx, replaced.status)
 	}
 	status.PaymentID = w.payment.PaymentID
+	if cancel, isCancel := w.payment.Operation.(*protocol.CancelPayment); isCancel && status.State == StateCancelled && status.ID == w.reference.ID {
+		// The inclusion proves the ID, which covers these fields.
+		status.setRecord(&protocol.RecordedPayment{Sender: w.payment.Sender(), PaymentID: status.PaymentID, Kind: status.Kind, Cancel: *cancel})
+	}
 	return status, err
 }
 

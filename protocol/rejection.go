@@ -39,7 +39,7 @@ const (
 	CodeDenomPaused Code = "denom_paused"
 	// CodeFlowLimitExceeded means that the transfer would exceed the denom's FlowLimit.MaxOutflow.
 	CodeFlowLimitExceeded Code = "flow_limit_exceeded"
-	// CodePaymentIDUsed means that another transaction of the sender has used the payment ID. It is a hint without proof.
+	// CodePaymentIDUsed means that a transaction of the sender, possibly this one, has used the payment ID. It is a hint without proof.
 	CodePaymentIDUsed Code = "payment_id_used"
 	// CodePaymentIDPending means that another transaction of the sender with the payment ID is pooled. It is not final.
 	CodePaymentIDPending Code = "payment_id_pending"

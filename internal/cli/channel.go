@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -84,7 +85,7 @@ func (a *application) newChannelOperationCommand(
 	var fee protocol.Coin
 	wait := waitFlags{until: client.StateExecuted}
 	command := a.newLedgerCommand(name, summary, func(ctx context.Context, ledger *client.Ledger) (err error) {
-		fee.Denom = selectFeeDenom(ledger, fee.Denom)
+		fee.Denom = cmp.Or(normalizeName(fee.Denom), getFirstDenom(ledger))
 		if fee.Amount, err = ledger.GetMinimumFee(ctx, fee.Denom); err != nil {
 			return err
 		}

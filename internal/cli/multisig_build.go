@@ -52,11 +52,14 @@ func (a *application) newBuildCancelCommand() *cobra.Command {
 	options := &multisigBuildFlags{kind: protocol.OperationCancelPayment}
 	var command *cobra.Command
 	command = a.newLedgerCommand("cancel", "Write an unsigned cancel of a payment ID", func(ctx context.Context, ledger *client.Ledger) (err error) {
-		options.request.Denom = selectFeeDenom(ledger, options.request.Denom)
+		options.request.Denom = normalizeName(options.request.Denom)
+		if options.fee != "" || options.position.Height != 0 {
+			options.request.Denom = cmp.Or(options.request.Denom, getFirstDenom(ledger))
+		}
 		if options.fee != "" {
 			options.request.Fee, err = parseAmount("fee", options.fee)
 		}
-		if err = cmp.Or(options.validate(command), err); err != nil {
+		if err = cmp.Or(options.validate(command), err, checkIdentifier(options.request.ID, options.request.ConfirmUnusual)); err != nil {
 			return err
 		}
 		return a.buildMultisigTransaction(ctx, ledger, options)
@@ -115,6 +118,9 @@ func (a *application) buildMultisigTransaction(ctx context.Context, ledger *clie
 	}
 	if ledger.Identity().NetworkID.IsZero() {
 		return client.ErrNetworkFileOutdated
+	}
+	if options.kind == protocol.OperationCancelPayment && options.request.Denom == "" {
+		options.request.Denom = selectFeeDenom(ctx, ledger, account.Address(), protocol.CountMinimumFees(int(account.Threshold), true))
 	}
 	if err := options.resolveFee(ctx, ledger, account); err != nil {
 		return err

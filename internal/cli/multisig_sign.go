@@ -157,18 +157,24 @@ func (a *application) loadCeremony(path string, signaturePaths []string) (*cerem
 func (a *application) newCeremonyCommand(
 	usage, summary string, checkArguments cobra.PositionalArgs, run func(*ceremony) error,
 ) *cobra.Command {
-	return &cobra.Command{
+	var identifier string
+	command := &cobra.Command{
 		Use:   usage,
 		Short: summary,
 		Args:  checkArguments,
 		RunE: func(_ *cobra.Command, arguments []string) error {
 			loaded, err := a.loadCeremony(arguments[0], arguments[1:])
+			if err == nil {
+				err = matchIdentifier(identifier, loaded.transaction.PaymentID)
+			}
 			if err != nil {
 				return err
 			}
 			return run(loaded)
 		},
 	}
+	addIDFlag(command, &identifier, "refuse the transaction unless it has this payment `ID`")
+	return command
 }
 
 func (a *application) newMultisigInspectCommand() *cobra.Command {

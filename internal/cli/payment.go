@@ -53,7 +53,7 @@ func addValidityFlag(command *cobra.Command, validity *time.Duration) {
 
 func addConfirmUnusualFlag(command *cobra.Command, isConfirmed *bool) {
 	command.Flags().BoolVar(isConfirmed, "confirm-unusual", false,
-		"accept the all-zero receiver, or a fee above both the amount and 1,000 times the lowest fee")
+		"accept the all-zero receiver, an ID with surrounding spaces, or a fee above both the amount and 1,000 times the lowest fee")
 }
 
 func addSignOnlyFlag(command *cobra.Command, path *string) {
@@ -135,7 +135,7 @@ func (f *paymentArguments) parseArguments(arguments []string) error {
 	if f.fee != "" {
 		f.request.Fee, feeErr = parseAmount("fee", f.fee)
 	}
-	return errors.Join(amountErr, feeErr)
+	return errors.Join(amountErr, feeErr, checkIdentifier(f.request.ID, f.request.ConfirmUnusual))
 }
 
 func (a *application) runPayment(ctx context.Context, options *paymentFlags) error {

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
+	"unicode"
 
 	"github.com/spf13/cobra"
 
@@ -19,6 +21,29 @@ import (
 
 func addIDFlag(command *cobra.Command, identifier *string, usage string) {
 	command.Flags().StringVar(identifier, "id", "", usage)
+}
+
+// checkIdentifier refuses to sign for an identifier with an invisible first or last character, unless isConfirmed. A script
+// that reads a file with CRLF line endings or a byte order mark would otherwise pay, or cancel, another ID than it shows.
+func checkIdentifier(identifier string, isConfirmed bool) error {
+	trimmed := strings.TrimFunc(identifier, func(character rune) bool {
+		return unicode.In(character, unicode.White_Space, unicode.Cc, unicode.Cf)
+	})
+	if trimmed == identifier || isConfirmed {
+		return nil
+	}
+	return protocol.Rejectf(protocol.CodeInvalidField, "id", identifier,
+		"begins or ends with a space or an invisible character, and so differs from %s; if this is intended, pass --confirm-unusual",
+		protocol.QuoteText(trimmed))
+}
+
+// matchIdentifier fails unless identifier is empty or id derives from it. A file holds only id, which is a hash.
+func matchIdentifier(identifier string, id protocol.PaymentID) error {
+	if identifier == "" || protocol.DerivePaymentID(identifier) == id {
+		return nil
+	}
+	return protocol.Rejectf(protocol.CodeInvalidField, "id", identifier,
+		"is the payment ID %s, which the file does not have", protocol.DerivePaymentID(identifier))
 }
 
 // listSpellings returns identifier and then, if that differs, its spelling in a payout file.
@@ -62,7 +87,7 @@ func (a *application) printPayment(ctx context.Context, result paymentResult, wa
 	report.Identifier = result.identifier
 	if getExitCode(err) == exitRejected && !result.isUsed() {
 		report.State = "rejected"
-		report.Detail = "it is refused for now; repeat the command with the same --id, or cancel that ID"
+		report.Detail = "remove the cause and repeat the command with the same --id, or cancel that ID"
 	}
 	return errors.Join(err, a.printTransaction(ctx, result.ledger, report))
 }
@@ -130,23 +155,47 @@ type cancelFlags struct {
 	signOnlyPath string
 }
 
+func (f *cancelFlags) buildRequest(ctx context.Context, ledger *client.Ledger, key protocol.PrivateKey, spelling string) client.CancelRequest {
+	request := f.request
+	request.ID = spelling
+	if request.FeeDenom == "" {
+		request.FeeDenom = selectFeeDenom(ctx, ledger, key.Address(), protocol.CountMinimumFees(1, true))
+	}
+	return request
+}
+
 func addCancelFlags(command *cobra.Command, identifier, feeDenom, fee *string) {
 	addIDFlag(command, identifier, "the payment's `ID`")
 	RequireFlags(command, "id")
-	command.Flags().StringVar(feeDenom, "fee-denom", "", "`DENOM` of the fee (default: the ledger's first)")
+	command.Flags().StringVar(feeDenom, "fee-denom", "", "`DENOM` of the fee (default: the first that the account can pay; with --fee or offline, the ledger's first)")
 	command.Flags().StringVar(fee, "fee", "", "`AMOUNT` of the fee (default: the lowest that the ledger accepts)")
 }
 
-func selectFeeDenom(ledger *client.Ledger, text string) string {
-	return cmp.Or(normalizeName(text), ledger.Config().Denoms[0].Name)
+// selectFeeDenom returns the first denom in which sender can pay feeCount minimum fees. Without one, or in an outage, it
+// returns the ledger's first, and signing then reports the cause.
+func selectFeeDenom(ctx context.Context, ledger *client.Ledger, sender protocol.Address, feeCount uint64) string {
+	balances, _ := ledger.GetBalances(ctx, sender)
+	for _, coin := range balances.Coins {
+		minimumFee, err := ledger.GetMinimumFee(ctx, coin.Denom)
+		if fee, ok := minimumFee.Mul(feeCount); err == nil && ok && fee.Cmp(coin.Amount) <= 0 {
+			return coin.Denom
+		}
+	}
+	return getFirstDenom(ledger)
 }
+
+func getFirstDenom(ledger *client.Ledger) string { return ledger.Config().Denoms[0].Name }
 
 func (a *application) newCancelCommand() *cobra.Command {
 	var options cancelFlags
 	const summary = "Use a payment's ID for a transaction that pays nobody, unless the payment was first"
 	command := a.newLedgerCommand("cancel", summary, func(ctx context.Context, ledger *client.Ledger) (err error) {
-		options.request.FeeDenom = selectFeeDenom(ledger, options.request.FeeDenom)
+		if err := checkIdentifier(options.request.ID, options.request.ConfirmUnusual); err != nil {
+			return err
+		}
+		options.request.FeeDenom = normalizeName(options.request.FeeDenom)
 		if options.fee != "" {
+			options.request.FeeDenom = cmp.Or(options.request.FeeDenom, getFirstDenom(ledger))
 			if options.request.Fee, err = parseAmount("fee", options.fee); err != nil {
 				return err
 			}
@@ -163,7 +212,7 @@ func (a *application) newCancelCommand() *cobra.Command {
 		if options.signOnlyPath == "" {
 			return a.cancelSpellings(ctx, ledger, key, &options)
 		}
-		transaction, err := ledger.BuildCancel(ctx, options.request)
+		transaction, err := ledger.BuildCancel(ctx, options.buildRequest(ctx, ledger, key, options.request.ID))
 		if err != nil {
 			return err
 		}
@@ -193,8 +242,8 @@ func (a *application) cancelSpellings(ctx context.Context, ledger *client.Ledger
 	var results []paymentResult
 	err := options.wait.runWithTimeout(ctx, func(ctx context.Context) error {
 		for _, spelling := range listSpellings(options.request.ID) {
-			request := options.request
-			request.ID = spelling
+			request := options.buildRequest(ctx, ledger, key, spelling)
+			request.OnRetry = a.newRetryPrinter()
 			status, err := ledger.CancelPayment(ctx, key.Signer(), request)
 			if results = append(results, paymentResult{ledger: ledger, identifier: spelling, status: status}); err != nil {
 				return err
@@ -204,15 +253,23 @@ func (a *application) cancelSpellings(ctx context.Context, ledger *client.Ledger
 	})
 	var tooLate error
 	for _, result := range results {
-		if result.isUsed() && result.status.State != client.StateCancelled {
+		// A payment under one spelling outweighs a refund under the other.
+		if result.isUsed() && result.status.State != client.StateCancelled && (tooLate == nil || getExitCode(tooLate) == exitRefunded) {
 			tooLate = newTooLateError(result.status)
 		}
 		err = a.printPayment(ctx, result, options.wait, err)
 	}
+	if err != nil && getExitCode(tooLate) == exitRefunded {
+		return err // The other spelling may still be paid.
+	}
 	return errors.Join(tooLate, err)
 }
 
+// newTooLateError returns the error of a cancel whose ID payment has used.
 func newTooLateError(payment *client.Status) error {
+	if payment.State == client.StateRefunded {
+		return checkOutcome(payment)
+	}
 	return &exitError{exitTooLate, fmt.Errorf("the cancel came too late: %s %s has used the ID", payment.Kind, payment.ID)}
 }
 

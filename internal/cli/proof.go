@@ -79,15 +79,18 @@ func (a *application) writeProofFile(path string, encoded []byte) error {
 }
 
 func (a *application) newVerifyCommand() *cobra.Command {
-	return &cobra.Command{
+	var identifier string
+	command := &cobra.Command{
 		Use:   "verify FILE",
 		Short: "Check a proof from status --proof or balance --proof against the network file; this needs no network",
 		Args:  cobra.ExactArgs(1),
-		RunE:  func(_ *cobra.Command, arguments []string) error { return a.verifyProofFile(arguments[0]) },
+		RunE:  func(_ *cobra.Command, arguments []string) error { return a.verifyProofFile(arguments[0], identifier) },
 	}
+	addIDFlag(command, &identifier, "refuse the proof unless it proves this payment `ID`")
+	return command
 }
 
-func (a *application) verifyProofFile(path string) error {
+func (a *application) verifyProofFile(path, identifier string) error {
 	network, err := a.loadNetwork()
 	if err != nil {
 		return err
@@ -109,10 +112,15 @@ func (a *application) verifyProofFile(path string) error {
 	if err != nil {
 		return &exitError{exitInvalidProof, fmt.Errorf("%s proves nothing on the network of %s: %w", path, a.networkPath, err)}
 	}
-	a.printProgress("The proof is valid, unless keys of the validator sets that signed it have leaked.")
+	var provenID protocol.PaymentID
 	if transfer, ok := result.(*verificationReport); ok {
+		provenID, transfer.Identifier = transfer.status.PaymentID, identifier
 		err = checkOutcome(transfer.status)
 	}
+	if mismatch := matchIdentifier(identifier, provenID); mismatch != nil {
+		return &exitError{exitInvalidProof, mismatch}
+	}
+	a.printProgress("The proof is valid, unless keys of the validator sets that signed it have leaked.")
 	return errors.Join(err, a.printReport(result))
 }
 

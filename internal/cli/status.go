@@ -166,7 +166,8 @@ func (a *application) showTransaction(ctx context.Context, reference client.Refe
 	err := options.wait.runWithTimeout(ctx, func(ctx context.Context) error { return a.followTransaction(ctx, search, options) })
 	status := cmp.Or(search.status, &client.Status{ID: reference.ID, State: client.StateUnknown, Cause: err})
 	err = cmp.Or(proofPathErr, err)
-	if err == nil && options.proofPath != "" && status.Included.Height != 0 {
+	// The reference of a transaction that has lost its payment ID gives the proof of the winner.
+	if err == nil && options.proofPath != "" && cmp.Or(status.Winner, status).Included.Height != 0 {
 		err = a.saveProof(ctx, search.ledger, reference, options.proofPath)
 	}
 	var transaction *protocol.Transaction

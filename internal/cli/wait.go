@@ -17,6 +17,9 @@ import (
 // reportTimeout is by how much a command may exceed --wait-timeout.
 const reportTimeout = time.Second
 
+// retryNoticeInterval is the shortest time between two lines about retries.
+const retryNoticeInterval = 30 * time.Second
+
 // waitTargets maps each value of --wait to the state that ends the wait. A final state ends any wait.
 var waitTargets = map[string]client.State{
 	"saved":    client.StateSaved,
@@ -74,7 +77,7 @@ func (f *waitFlags) newReportContext(ctx context.Context) (context.Context, cont
 func (p *printer) newWaitOptions(ledger *client.Ledger, until client.State) client.WaitOptions {
 	start := time.Now()
 	wasPending := false
-	return client.WaitOptions{Until: until, OnProgress: func(status *client.Status) {
+	return client.WaitOptions{Until: until, OnRetry: p.newRetryPrinter(), OnProgress: func(status *client.Status) {
 		// Until every pool has the transaction, the answers alternate between unknown and pending.
 		isPending := status.State == client.StatePending
 		if status.LastFailure == nil && (status.State == client.StateUnknown || (isPending && wasPending)) {
@@ -84,4 +87,15 @@ func (p *printer) newWaitOptions(ledger *client.Ledger, until client.State) clie
 		p.printProgress("%6.1fs  %-12s  %s",
 			time.Since(start).Seconds(), status.State, statusreport.DescribeStatus(ledger, status, statusreport.Conditions{}))
 	}}
+}
+
+// newRetryPrinter returns a function that prints why a submission is repeated.
+func (p *printer) newRetryPrinter() func(cause error) {
+	var noticeTime time.Time
+	return func(cause error) {
+		if noticeTime.IsZero() || time.Since(noticeTime) >= retryNoticeInterval {
+			noticeTime = time.Now()
+			p.printProgress("Retrying: %v", cause)
+		}
+	}
 }

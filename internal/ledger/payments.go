@@ -79,7 +79,7 @@ func (m *metadata) getFirstPaymentIDHeight() uint64 {
 
 func rejectUsedPaymentID(transaction *Transaction, height uint64) error {
 	return protocol.Rejectf(protocol.CodePaymentIDUsed, "payment_id", transaction.PaymentID(),
-		"was used at height %d; look the payment up, and do not pay it under another ID", height)
+		"was used at height %d, possibly by this transaction; look the payment up, and do not pay it under another ID", height)
 }
 
 // recordPayment appends the payment ID of a charged transaction to the block's records and events.

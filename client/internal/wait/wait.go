@@ -82,6 +82,8 @@ type Transaction[E Endpoint, S any] interface {
 	// RecordStatus merges status, which source or else a query gave. It returns the resulting stage, and the time
 	// of the block that included the transaction.
 	RecordStatus(status S, source E) (_ Stage, includedTime time.Time)
+	// RecordOutage gets the error of a watch that leaves the transaction without an inclusion and without a running watch.
+	RecordOutage(err error)
 }
 
 // task is a running watch or query.
@@ -259,6 +261,10 @@ func (r *runner[E, S]) recordFailure(watch *task[E, S], err error) {
 	}
 	if r.replacement == nil {
 		r.deadline.recordFailure(errors.Is(err, ErrOverloaded), r.current != nil)
+		isClaim := errors.Is(err, ErrUnproven) || errors.Is(err, ErrUnconfirmed)
+		if err != nil && !isClaim && r.current == nil && r.deadline.stage == AwaitingInclusion {
+			r.transaction.RecordOutage(err)
+		}
 	}
 }
 

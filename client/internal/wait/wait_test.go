@@ -125,6 +125,8 @@ func (s *scriptedTransaction) RecordStatus(stage wait.Stage, _ *scriptedEndpoint
 	return s.stage, s.source.GetNextSlotTime(s.source.GenesisTime.Add(time.Duration(s.StartMs) * time.Millisecond))
 }
 
+func (*scriptedTransaction) RecordOutage(error) {}
+
 func TestSharedCases(t *testing.T) {
 	encoded, err := os.ReadFile("testdata/cases.json")
 	require.NoError(t, err)
