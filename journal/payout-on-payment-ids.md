@@ -18,7 +18,8 @@ Each `payout` started at the same moment as a plain `transfer` or `send`, becaus
 | 100,000 new transfers | Not measured | 28.7 s |
 | 100,000 paid rows, lost store | Not measured | 3.0, 2.9 and 3.6 s |
 
-The lost store was measured on a history of about 100 blocks. A longer one was not measured. Six withdrawals that reached the example exchange 0.43 s apart were
+The lost store was measured on a history of about 100 blocks. An independent tester (a model) paid 100,000 transfers over a span of 3,300 blocks of 100 ms, with one validator per ledger and a load of 104.
+A lost store then took 4.6 and 4.4 s through a gateway, and 5.1 s without one. Six withdrawals that reached the example exchange 0.43 s apart were
 included in the same blocks as six plain transfers that were started with them.
 
 **Old binaries.** On a network of 0.3.0 that was upgraded with the real delay, `payout` of 0.3.0 exited with code 3 and the ledger's reason, and paid nothing: during the delay,

@@ -114,11 +114,21 @@ func partitionAdmitted(entries []*Entry) (admitted, others []*Entry) {
 	return admitted, others
 }
 
+// CheckReuse returns ErrReusedID if the transaction of e has executed, and made another payment than withdrawal, which has
+// the same ID. The state of e then says nothing about withdrawal, which can never be paid.
+func (e *Entry) CheckReuse(withdrawal Withdrawal) error {
+	if !e.State.isUsed() || e.State == StateCancelled || e.HasSamePayment(withdrawal) {
+		return nil
+	}
+	return fmt.Errorf("%w; %w", protocol.Rejectf(protocol.CodeDuplicate, "id", withdrawal.ID, "is %s as %s %s to %s with memo %s by transaction %s",
+		e.State, e.Amount, e.Denom, e.Receiver, protocol.QuoteText(e.Memo), e.TransactionID), ErrReusedID)
+}
+
 // applyPayment takes the executed transaction that has the ID of e. If that paid something else, e gets a Failure and keeps its state.
 func (e *Entry) applyPayment(payment Withdrawal, state State, transactionID protocol.Hash) {
-	if state != StateCancelled && !e.HasSamePayment(payment) {
-		e.Failure = fmt.Errorf("%w; %w", protocol.Rejectf(protocol.CodeDuplicate, "id", e.ID, "is %s as %s %s to %s with memo %s by transaction %s",
-			state, payment.Amount, payment.Denom, payment.Receiver, protocol.QuoteText(payment.Memo), transactionID), ErrReusedID)
+	used := Entry{Withdrawal: payment, State: state, TransactionID: transactionID}
+	if err := used.CheckReuse(e.Withdrawal); err != nil {
+		e.Failure = err
 		return
 	}
 	e.isChanged = e.isChanged || e.State != state || e.TransactionID != transactionID

@@ -49,6 +49,8 @@ func TestRemotePostgresServerIsVerifiedByDefault(t *testing.T) {
 			require.Equal(t, isVerified, fallback.TLSConfig != nil && !fallback.TLSConfig.InsecureSkipVerify, location)
 		}
 	}
+	_, err := parsePostgresURL("postgres://db.example/exchange?sslmode=")
+	require.ErrorContains(t, err, "empty sslmode")
 }
 
 func TestReportTakesNoLock(t *testing.T) {

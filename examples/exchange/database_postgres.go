@@ -68,6 +68,10 @@ func parsePostgresURL(text string) (*pgx.ConnConfig, error) {
 	if err != nil {
 		return nil, errors.New("-database is not a valid URL")
 	}
+	// An unset variable in a script would otherwise select "prefer".
+	if query := location.Query(); query.Has("sslmode") && query.Get("sslmode") == "" {
+		return nil, errors.New("-database has an empty sslmode; remove the parameter, or name a mode")
+	}
 	config, err := pgx.ParseConfig(text)
 	if err != nil {
 		return nil, err

@@ -176,6 +176,8 @@ func loadEarlierEntries(payer *payout.Payer, withdrawals []payout.Withdrawal) ([
 	for index, withdrawal := range withdrawals {
 		if entries[index] == nil {
 			entries[index] = &payout.Entry{Withdrawal: withdrawal, State: payout.StateUnsigned}
+		} else if err := entries[index].CheckReuse(withdrawal); err != nil {
+			entries[index] = &payout.Entry{Withdrawal: withdrawal, State: payout.StateUnsigned, Failure: err}
 		}
 	}
 	return entries, nil
