@@ -116,6 +116,9 @@ var alterations = map[rules.Rule]alteration{
 }
 
 func checkAlterations(t *testing.T, recordPath string) {
+	original, err := record.ReadFile(recordPath)
+	requireNoError(t, err)
+	originalResults := rules.CheckRecord(original).Results
 	for _, rule := range rules.All {
 		t.Run(string(rule), func(t *testing.T) {
 			if alterations[rule] == nil {
@@ -123,7 +126,7 @@ func checkAlterations(t *testing.T, recordPath string) {
 			}
 			run, err := record.ReadFile(recordPath)
 			requireNoError(t, err)
-			if result := rules.CheckRecord(run).Results[rule]; result.CheckCount == 0 || result.ViolationCount > 0 {
+			if result := originalResults[rule]; result.CheckCount == 0 || result.ViolationCount > 0 {
 				t.Fatalf("result before the alteration is %+v", result)
 			}
 			alterations[rule](run.Ledgers[0], run.Ledgers[1])
