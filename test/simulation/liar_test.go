@@ -2,6 +2,7 @@ package simulation_test
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"math/rand/v2"
 	"net/http"
@@ -160,37 +161,46 @@ func forgeSubmitResults(body []byte) []byte {
 	return mustSucceed(proto.Marshal(&response))
 }
 
-// forgeLookups signs false uses with the Byzantine validator's key. A gateway may add the true lookups with false
-// heights, which no signature covers, or the first ones that it got for these IDs.
+// forgeLookups signs false uses with the Byzantine validator's key. It may add the true lookups, with false heights,
+// which no signature covers. It may instead replay what all validators attested at height 1, when every ID was unused.
 func (l *liar) forgeLookups(call exchange, answer []byte) []byte {
 	var request proofrelayv1.GetPaymentsRequest
 	var response proofrelayv1.GetPaymentsResponse
-	panicOnError(proto.Unmarshal(call.body, &request))
-	oldAnswer := l.getFirstAnswer(call.ledgerID+string(bytes.Join(request.GetPaymentIds(), nil)), answer)
-	panicOnError(proto.Unmarshal(pickElement(answer, oldAnswer), &response))
+	panicOnError(errors.Join(proto.Unmarshal(call.body, &request), proto.Unmarshal(answer, &response)))
+	ledgerIndex := slices.Index(ledgerIDs[:], call.ledgerID)
 	tipHeight := l.cluster.recorder.findFirstHeight(call.ledgerID, l.cluster.recorder.getOffset())
 	falseHeight := pickElement(0, 1+rand.N(tipHeight), tipHeight-1, tipHeight+1000)
-	attestation := protocol.PaymentAttestation{
-		NetworkID: l.cluster.networkFile.NetworkID, LedgerID: call.ledgerID, Sender: protocol.Address(request.GetSender()),
-		Height: pickElement(tipHeight, tipHeight+1000),
+	signLookup := func(validatorName string, height uint64, usedPercent int) *proofrelayv1.PaymentLookup {
+		key := l.cluster.plan.deriveKey(validatorName)
+		lookup := &proofrelayv1.PaymentLookup{Height: height, PublicKey: key.PublicKey().String()}
+		attestation := protocol.PaymentAttestation{
+			NetworkID: l.cluster.networkFile.NetworkID, LedgerID: call.ledgerID, Sender: protocol.Address(request.GetSender()), Height: height,
+		}
+		for _, id := range request.GetPaymentIds() {
+			isUsed := rand.N(100) < usedPercent
+			lookup.Uses = append(lookup.Uses, &proofrelayv1.PaymentUse{Used: isUsed, Height: falseHeight})
+			attestation.PaymentIDs = append(attestation.PaymentIDs, protocol.PaymentID(id))
+			attestation.IsUsed = append(attestation.IsUsed, isUsed)
+		}
+		lookup.Signature = new(key.Sign(attestation.GetSignedBytes()))[:]
+		return lookup
 	}
-	key := l.cluster.plan.deriveKey(l.cluster.plan.liarNames[slices.Index(ledgerIDs[:], call.ledgerID)])
-	forged := &proofrelayv1.PaymentLookup{Height: attestation.Height, PublicKey: key.PublicKey().String()}
-	usedPercent := pickElement(0, 50, 100)
-	for _, id := range request.GetPaymentIds() {
-		use := &proofrelayv1.PaymentUse{Used: rand.N(100) < usedPercent, Height: falseHeight}
-		forged.Uses = append(forged.Uses, use)
-		attestation.PaymentIDs = append(attestation.PaymentIDs, protocol.PaymentID(id))
-		attestation.IsUsed = append(attestation.IsUsed, use.GetUsed())
-	}
-	forged.Signature = new(key.Sign(attestation.GetSignedBytes()))[:]
-	if rand.N(2) == 0 {
+	switch rand.N(4) {
+	case 0:
+		response.Lookups = nil
+	case 1:
+		response.Lookups = nil
+		for index := range l.cluster.plan.validatorCounts[ledgerIndex] {
+			response.Lookups = append(response.Lookups, signLookup(getValidatorName(ledgerIndex, index), 1, 0))
+		}
+	case 2:
 		for _, lookup := range response.GetLookups() {
 			for _, use := range lookup.GetUses() {
 				use.Height = falseHeight
 			}
 		}
 	}
-	response.Lookups = append(slices.Repeat([]*proofrelayv1.PaymentLookup{forged}, pickElement(1, 1, 4)), pickElement(nil, response.GetLookups())...)
+	forged := signLookup(l.cluster.plan.liarNames[ledgerIndex], pickElement(tipHeight, tipHeight+1000), pickElement(0, 50, 100))
+	response.Lookups = append(slices.Repeat([]*proofrelayv1.PaymentLookup{forged}, pickElement(1, 1, 4)), response.GetLookups()...)
 	return mustSucceed(proto.Marshal(&response))
 }

@@ -79,9 +79,12 @@ func (p planner) drawAccount(sourceIndex int) *account {
 		dueOffset := loadStart + (loadEnd-loadStart)*time.Duration(index)/rowsPerAccount
 		added := row{id: fmt.Sprint("row-", index), dueOffset: p.drawSlotPhase(dueOffset, sourceIndex), isSend: p.IntN(3) == 0, amount: 1 + p.Uint64N(1000)}
 		drawn.rows = append(drawn.rows, added)
-		for range p.IntN(4) {
-			drawn.calls = append(drawn.calls, p.drawCall(drawn, added))
+		for range p.IntN(3) {
+			delay := drawElement(p, 0, 0, p.drawDuration(0, 2*blockIntervals[sourceIndex]), p.drawDuration(0, 2*time.Minute))
+			p.addCall(drawn, drawElement(p, callPay, callPay, callSpeedUp, callCancel, callFind), drawElement(p, added, added, added, added.editAmount()), delay)
 		}
+		// A false answer about a used ID does the most harm.
+		p.addCall(drawn, drawElement(p, callFind, callFind, callFind, callPay), added.editAmount(), maxRunDuration+p.drawDuration(0, time.Minute))
 	}
 	for index := range drawn.payouts {
 		drawn.payouts[index] = p.drawPayoutRuns(drawn, fmt.Sprintf("payer/%s/payout/%d", ledgerIDs[sourceIndex], index))
@@ -96,19 +99,14 @@ func (p planner) drawPayerProcess(name string, sourceIndex int, startOffset time
 	}
 }
 
-// drawCall races with the other payers of target, or repeats their work much later.
-func (p planner) drawCall(payer *account, target row) payerCall {
-	kind := drawElement(p, callPay, callPay, callSpeedUp, callCancel, callFind, callFind)
-	delay := drawElement(p, 0, 0, p.drawDuration(0, 2*blockIntervals[payer.sourceIndex]), p.drawDuration(0, 2*time.Minute))
+// addCall adds a call that begins delay after target is due.
+func (p planner) addCall(payer *account, kind callKind, target row, delay time.Duration) {
 	name := fmt.Sprintf("payer/%s/%s/%d", ledgerIDs[payer.sourceIndex], kind, len(payer.calls))
 	call := payerCall{p.drawPayerProcess(name, payer.sourceIndex, min(target.dueOffset+delay, loadEnd)), kind, target}
 	if p.IntN(5) == 0 {
-		call.row = target.editAmount()
-	}
-	if p.IntN(5) == 0 {
 		call.killOffset = call.startOffset + p.drawDuration(0, blockIntervals[payer.sourceIndex])
 	}
-	return call
+	payer.calls = append(payer.calls, call)
 }
 
 // drawPayoutRuns draws consecutive runs. Each works on the rows that are due, until it is killed. The last has all rows, and finishes.

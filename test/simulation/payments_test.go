@@ -40,6 +40,11 @@ type claim struct {
 	unusedHeight uint64
 }
 
+func (c claim) String() string {
+	return fmt.Sprintf("%s saw %s with amount %d as %s (transaction %.8s, unused height %d)",
+		c.payerName, c.row.id, c.row.amount, c.outcome, c.transactionID, c.unusedHeight)
+}
+
 // execution is a payer's transaction in a finalized block.
 type execution struct {
 	*protocol.Transaction
@@ -47,6 +52,14 @@ type execution struct {
 	height    uint64
 	outcome   outcome
 	isSettled bool
+}
+
+func (e *execution) String() string {
+	if e == nil {
+		return "no transaction with that ID"
+	}
+	amount, _ := e.getCost()
+	return fmt.Sprintf("transaction %.8s with amount %s at height %d as %s", e.id, amount, e.height, e.outcome)
 }
 
 func (r *recorder) addSignedPayment(payerName string, id protocol.Hash, transaction *protocol.Transaction) {
@@ -223,7 +236,7 @@ func (c *cluster) checkPayments(ctx context.Context, sdk *client.Client) error {
 		}
 		for reported := range c.recorder.claims {
 			if winner := winners[protocol.DerivePaymentID(reported.row.id)]; reported.sourceIndex == payer.sourceIndex && !reported.isTrue(winner) {
-				c.recorder.reportViolation(ruleClaim, "%+v contradicts the blocks, which have %+v", reported, winner)
+				c.recorder.reportViolation(ruleClaim, "%s, but the blocks have %s", reported, winner)
 			}
 		}
 	}
