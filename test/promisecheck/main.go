@@ -24,7 +24,7 @@ import (
 func main() {
 	options := recorder.Options{Logger: slog.Default()}
 	flag.StringVar(&options.Binary, "binary", "bin/proofrelay", "`path` of the binary to check")
-	flag.StringVar(&options.PreviousBinary, "previous-binary", "", "start on the binary of release 0.2.0 at `path`, and upgrade under load")
+	flag.StringVar(&options.PreviousBinary, "previous-binary", "", "start on the binary of release 0.3.0 at `path`, and upgrade under load")
 	flag.IntVar(&options.ValidatorCount, "validators", 7, "validators per ledger, at least 4")
 	flag.IntVar(&options.RelayerCount, "relayers", 4, "honest relayers during the load")
 	flag.DurationVar(&options.BlockIntervals[0], "kestrel-interval", 2*time.Second, "block interval of Kestrel")

@@ -25,7 +25,7 @@ type Genesis struct {
 	wire.Ledger
 	GenesisTime      time.Time
 	BlockInterval    time.Duration
-	StartsAtVersion2 bool
+	StartsAtVersion3 bool
 	// NativeDenom is the ledger's own denom, and VoucherDenom its name for the other ledger's.
 	NativeDenom, VoucherDenom string
 	ChannelDeposit            wire.Amount

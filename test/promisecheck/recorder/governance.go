@@ -131,7 +131,8 @@ func (l *ledger) restartInTurn(ctx context.Context) error {
 func (l *ledger) activateVersion4(ctx context.Context) error {
 	l.run.Logger.Info("activating version 4 on " + l.ID)
 	_, block, err := l.executeDraft(ctx, func() draft {
-		return l.buildGovernance(wire.Proposal{Action: wire.ActionUpgrade}, l.getQuorumSize())
+		proposal := wire.Proposal{Action: wire.ActionUpgrade, ValidUntilHeight: uint64(proposalValidity / l.BlockInterval)}
+		return l.buildGovernance(proposal, l.getQuorumSize())
 	})
 	for err == nil && l.getHeight() < block.Height+wire.ActivationDelay+uint64(maxValidity/l.BlockInterval) {
 		err = l.waitForHeight(ctx, l.getHeight()+1)

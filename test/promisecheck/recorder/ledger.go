@@ -59,7 +59,7 @@ type ledger struct {
 func newLedger(r *run, index int) *ledger {
 	recorded := &record.Ledger{
 		Genesis: record.Genesis{
-			Ledger: wire.Ledger{ID: ledgerIDs[index]}, BlockInterval: r.BlockIntervals[index], StartsAtVersion2: r.PreviousBinary != "",
+			Ledger: wire.Ledger{ID: ledgerIDs[index]}, BlockInterval: r.BlockIntervals[index], StartsAtVersion3: r.PreviousBinary != "",
 			NativeDenom: nativeDenoms[index], VoucherDenom: ledgerIDs[1-index] + "/" + nativeDenoms[1-index],
 			ChannelDeposit:  wire.NewAmount(big.NewInt(cluster.ChannelDeposit)),
 			InitialBalances: buildInitialBalances(nativeDenoms[index]),

@@ -24,7 +24,7 @@ import (
 type Options struct {
 	// Binary is the absolute path of proofrelay, and Directory that of an empty directory.
 	Binary, Directory string
-	// PreviousBinary, if set, is release 0.2.0. The network starts on it, and is upgraded under load before the faults.
+	// PreviousBinary, if set, is release 0.3.0. The network starts on it, and is upgraded under load before the faults.
 	PreviousBinary               string
 	ValidatorCount, RelayerCount int
 	BlockIntervals               [2]time.Duration
@@ -46,8 +46,7 @@ type run struct {
 	// relayers run during the load, and finalRelayer only after it.
 	relayers     []*cluster.Process
 	finalRelayer *cluster.Process
-	// hasCurrentBinaries is set once no process runs release 0.2.0, which has no sequences of single keys, no
-	// payment IDs and no wallet socket.
+	// hasCurrentBinaries is set once no process runs release 0.3.0, which cannot decode a payment ID.
 	hasCurrentBinaries atomic.Bool
 	hasDrainEnded      bool
 }

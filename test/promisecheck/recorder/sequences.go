@@ -43,7 +43,9 @@ func (l *ledger) buildSequencedRun(key wire.Key) (request submitRequest) {
 		case 2:
 			d.TimeoutHeight = l.drawShortTimeout()
 		case 3, 4, 5:
-			l.addPaymentID(&d)
+			if l.run.hasCurrentBinaries.Load() {
+				l.addPaymentID(&d)
+			}
 		}
 		request.addTransaction(l.signDraft(d))
 	}
@@ -52,9 +54,6 @@ func (l *ledger) buildSequencedRun(key wire.Key) (request submitRequest) {
 
 // startSequencedRun submits a run whole, reversed, or in two concurrent parts, and submits a part of it again later.
 func (l *ledger) startSequencedRun(clients *taskGroup) {
-	if !l.run.hasCurrentBinaries.Load() {
-		return
-	}
 	clients.Go(func() {
 		request := l.buildSequencedRun(pickElement(sequencedKeys[1:]))
 		split := rand.IntN(len(request.ids))

@@ -88,7 +88,7 @@ func (l *ledger) watchTransaction(ctx context.Context, gateway *cluster.Endpoint
 		})
 		return l.verifyUpdate(gateway, id, update, true)
 	}
-	if l.run.hasCurrentBinaries.Load() && rand.IntN(2) == 0 {
+	if rand.IntN(2) == 0 {
 		l.checkAnswer(gateway, gateway.WatchOverSocket(ctx, request, handleUpdate))
 	} else {
 		l.checkAnswer(gateway, gateway.CallStream(ctx, "GatewayService/WatchTransaction", request, handleUpdate))

@@ -76,8 +76,7 @@ func (l *ledger) isExpectedResult(result record.SubmitResult, id wire.Hash, answ
 	case "payment_id_pending":
 		return l.signedPaymentCounts[transaction.GetPaymentKey()] > 1
 	case "upgrade_pending":
-		return l.StartsAtVersion2 && !transaction.IsAlwaysValid &&
-			(transaction.HasSequence || transaction.HasPaymentID() || transaction.Kind == wire.KindGovernance)
+		return l.StartsAtVersion3 && transaction.HasPaymentID()
 	default:
 		if transaction.Kind == wire.KindGovernance && code == "invalid_field" {
 			return result.Rejection.Field != ""

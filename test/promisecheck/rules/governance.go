@@ -5,9 +5,8 @@ import (
 	"github.com/proofrelay/proofrelay/test/promisecheck/wire"
 )
 
-// isUpgraded reports whether the block at height has version 4, and not version 2.
-func (l *ledger) isUpgraded(height uint64) bool {
-	return !l.StartsAtVersion2 || l.activationHeight != 0 && height >= l.activationHeight
+func (l *ledger) isVersion4(height uint64) bool {
+	return !l.StartsAtVersion3 || l.activationHeight != 0 && height >= l.activationHeight
 }
 
 // checkGovernance requires that exactly the executed proposals change the governance sequence and the validator set.
@@ -33,8 +32,7 @@ func (l *ledger) checkGovernance() {
 
 func (l *ledger) checkProposal(height uint64, transaction *record.Transaction, expectedSequence uint64) {
 	proposal := transaction.Proposal
-	isUnexpired := height <= proposal.ValidUntilHeight || !l.isUpgraded(height)
-	l.assert(ProposalIsValid, proposal.Sequence == expectedSequence && isUnexpired && 3*transaction.ApprovalCount > 2*len(l.Validators),
+	l.assert(ProposalIsValid, proposal.Sequence == expectedSequence && height <= proposal.ValidUntilHeight && 3*transaction.ApprovalCount > 2*len(l.Validators),
 		"height %d executed %+v with %d approvals at governance sequence %d", height, proposal, transaction.ApprovalCount, expectedSequence)
 	if proposal.Action == wire.ActionUpgrade {
 		l.activationHeight = height + wire.ActivationDelay

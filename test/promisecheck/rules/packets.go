@@ -87,12 +87,12 @@ func (b *batch) hasUnsettledPacket() bool {
 }
 
 func (l *ledger) checkSettlement(height uint64, settlement wire.Settlement, sent *batch) {
-	// From version 3, the first proof of a receipt without a credit marks the remaining packets as declined. The
+	// The first proof of a receipt without a credit marks the remaining packets as declined. The
 	// receipt of an ordered batch also deletes it once every packet is settled.
 	isEmpty := !hasSetBit(settlement.Acknowledged, settlement.Refunded)
 	hasReceipt := sent.deliveryHeight != 0 && sent.deliveryHeight <= settlement.ProofHeight
 	hasCredit := slices.ContainsFunc(sent.states, func(state packet) bool { return state.creditHeight != 0 })
-	marksDeclined := l.isUpgraded(height) && hasReceipt && !hasCredit && !sent.hasProvenReceipt && sent.hasUnsettledPacket()
+	marksDeclined := hasReceipt && !hasCredit && !sent.hasProvenReceipt && sent.hasUnsettledPacket()
 	l.assert(RelayHasEffect, !sent.hasEmptySettlement && (!isEmpty || marksDeclined || sent.Ordered && hasReceipt),
 		"height %d has a settlement of batch %v that changes nothing", height, sent.BatchID)
 	sent.hasEmptySettlement = isEmpty && !marksDeclined

@@ -51,7 +51,7 @@ func (l *ledger) addPayment(height uint64, id wire.Hash, transaction *record.Tra
 }
 
 func (l *ledger) acceptsPaymentIDs(height uint64) bool {
-	return !l.StartsAtVersion2 || l.activationHeight != 0 && height >= l.activationHeight+uint64(maxValidity/l.BlockInterval)
+	return !l.StartsAtVersion3 || l.activationHeight != 0 && height >= l.activationHeight+uint64(maxValidity/l.BlockInterval)
 }
 
 // getUseHeight returns the height that used key, or 0.
@@ -91,7 +91,7 @@ func (l *ledger) checkSettlementPayments() {
 	for _, block := range l.Blocks {
 		var expected []wire.SettlementPayment
 		for _, settlement := range block.Settlements {
-			if sent := l.batches[settlement.BatchID]; sent != nil && l.isUpgraded(block.Height) {
+			if sent := l.batches[settlement.BatchID]; sent != nil && l.isVersion4(block.Height) {
 				expected = append(expected, l.listSettlementPayments(settlement, sent)...)
 			}
 		}

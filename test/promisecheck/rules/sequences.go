@@ -18,7 +18,6 @@ func (l *ledger) checkSequences() {
 			sender := transaction.Sender
 			l.assert(SequenceOrder, transaction.Sequence == nextNumbers[sender],
 				"height %d executed %v with sequence %d of %v, expected %d", block.Height, inclusion.ID, transaction.Sequence, sender, nextNumbers[sender])
-			l.assert(ExecuteOnlyValid, l.isUpgraded(block.Height), "height %d executed the sequenced transaction %v before the upgrade", block.Height, inclusion.ID)
 			nextNumbers[sender] = transaction.Sequence + 1
 			// The workload sends all of them on channel 0.
 			if sent := l.executions[inclusion.ID].packet; sent != nil {

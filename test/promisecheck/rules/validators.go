@@ -95,7 +95,7 @@ func (l *ledger) checkVerifiedRoots() {
 				"height %d verified %+v, which is not in the counterparty's history", block.Height, root)
 			clientHeight = max(clientHeight, root.Height)
 		}
-		l.assert(RootsAreGenuine, clientHeight == block.ClientHeight || !l.isUpgraded(block.Height),
+		l.assert(RootsAreGenuine, clientHeight == block.ClientHeight || !l.isVersion4(block.Height),
 			"height %d has light client height %d, but the highest verified root is %d", block.Height, block.ClientHeight, clientHeight)
 		clientHeight = block.ClientHeight
 	}

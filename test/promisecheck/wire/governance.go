@@ -23,9 +23,8 @@ const (
 
 // Proposal is what validators approve.
 type Proposal struct {
-	Sequence uint64
-	Action   uint8
-	// ValidUntilHeight is 0 before protocol version 3.
+	Sequence         uint64
+	Action           uint8
 	ValidUntilHeight uint64
 	// Power is what ActionUpdateValidators gives every validator. The set's hash changes, and its quorums do not.
 	Power uint64
@@ -34,11 +33,7 @@ type Proposal struct {
 // ApproveProposal returns the operation with the approvals of keys.
 func (l Ledger) ApproveProposal(proposal Proposal, keys []Key) []byte {
 	operation := binary.AppendUvarint(nil, proposal.Sequence)
-	if proposal.ValidUntilHeight == 0 {
-		operation = append(operation, proposal.Action)
-	} else {
-		operation = binary.AppendUvarint(append(operation, proposal.Action|expiryFlag), proposal.ValidUntilHeight)
-	}
+	operation = binary.AppendUvarint(append(operation, proposal.Action|expiryFlag), proposal.ValidUntilHeight)
 	if proposal.Action == ActionUpgrade {
 		operation = append(append(operation, latestVersion, 0), l.NetworkID[:]...)
 	} else {
