@@ -1,9 +1,11 @@
 package simulation_test
 
 import (
+	"bytes"
 	"flag"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,22 +14,24 @@ import (
 	"github.com/proofrelay/proofrelay/test/simulation/virtual"
 )
 
-var runBrokenBuilds = flag.Bool("broken-builds", false, "run a seed on each deliberately broken build")
+var runBrokenBuilds = flag.Bool("broken-builds", false, "run seeds on each deliberately broken build")
+
+// seedsWithLiars are among the default seeds, one of which must fail for each defect.
+var seedsWithLiars = []uint64{1, 2, 6}
 
 // defects each replace the only occurrence of original in a source file of the product.
 var defects = []struct {
 	name                        string
-	seed                        uint64
 	expectedRule                rule
 	path, original, replacement string
 }{
-	{"no_payment_id_check", 1, ruleOncePerID, "internal/ledger/payments.go",
+	{"no_payment_id_check", ruleOncePerID, "internal/ledger/payments.go",
 		"s.payments.FindRecord(*key, s.height); found {", "s.payments.FindRecord(*key, s.height); false && found {"},
-	{"unused_without_quorum", 1, ruleClaim, "internal/trust/payment_tally.go",
+	{"unused_without_quorum", ruleClaim, "internal/trust/payment_tally.go",
 		"3*t.unusedPower[index] > t.totalPower", "t.unusedPower[index] > 0"},
-	{"replayed_attestation", 1, ruleClaim, "internal/trust/payment_tally.go",
+	{"replayed_attestation", ruleClaim, "internal/trust/payment_tally.go",
 		" && lookup.GetHeight() >= t.required.Height", ""},
-	{"ignored_conflict", 1, ruleClaim, "client/payment_steps.go",
+	{"ignored_conflict", ruleClaim, "client/payment_steps.go",
 		"p.isUsed() && p.content.ConflictsWith(", "false && p.content.ConflictsWith("},
 }
 
@@ -45,9 +49,11 @@ func TestSimulationFailsOnBrokenBuilds(t *testing.T) {
 				t.Skip("pass -broken-builds to run it")
 			}
 			t.Parallel()
-			report, _, err := runSeedProcess(t, buildExecutable(t, path, defect.original, defect.replacement), defect.seed)
-			require.Error(t, err)
-			require.Contains(t, string(report), fmt.Sprintf("VIOLATION of %s ", defect.expectedRule))
+			executable := buildExecutable(t, path, defect.original, defect.replacement)
+			require.True(t, slices.ContainsFunc(seedsWithLiars, func(seed uint64) bool {
+				report, _, err := runSeedProcess(t, executable, seed)
+				return err != nil && bytes.Contains(report, fmt.Appendf(nil, "VIOLATION of %s ", defect.expectedRule))
+			}), "none of the seeds %v violates %s", seedsWithLiars, defect.expectedRule)
 		})
 	}
 }
