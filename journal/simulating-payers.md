@@ -34,7 +34,7 @@ It decodes `"PRT4"`, the attestations and event kinds 11 to 13 from `docs/encodi
 elements of kinds 11 and 12, which it now states. The first run disagreed with the product twice, and neither case loses funds.
 
 - Resubmitting an executed transaction that has a sequence and an ID gives `payment_id_used`, because the replay set omits sequenced transactions.
-- `status FILE --proof` wrote no proof in the state `conflict`.
+- `status FILE --proof` wrote no proof in the state `conflict`. It now writes the winner's.
 
 Five broken builds at once on four busy cores starved the checker's own followers: it reported progress timeouts for governance
 transactions that its record shows as executed. With three at once, it caught all 22 builds in 873 s.

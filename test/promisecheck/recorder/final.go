@@ -120,7 +120,7 @@ func (l *ledger) readStatus(ctx context.Context, id wire.Hash) error {
 		return err
 	}
 	l.withLock(func() { l.FinalStates[id] = state })
-	if state == "not_included" || state == "conflict" { // No block has the transaction.
+	if state == "not_included" {
 		return nil
 	}
 	proofPath := filepath.Join(l.run.Directory, l.ID+".proof")
@@ -128,7 +128,8 @@ func (l *ledger) readStatus(ctx context.Context, id wire.Hash) error {
 		return err
 	}
 	provenState, err := l.readState(ctx, "verify", proofPath)
-	if err == nil && provenState != state {
+	// The proof of a conflict is that of the payment which used the ID.
+	if err == nil && provenState != state && (state != "conflict" || provenState == "") {
 		err = fmt.Errorf("verify printed state %s for %v, expected %s", provenState, id, state)
 	}
 	return errors.Join(err, os.Remove(proofPath))
