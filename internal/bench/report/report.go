@@ -110,6 +110,7 @@ type Phase struct {
 // Latency is a distribution, in seconds.
 type Latency struct {
 	P50   float64 `json:"p50"`
+	P90   float64 `json:"p90"`
 	P99   float64 `json:"p99"`
 	P999  float64 `json:"p999"`
 	Max   float64 `json:"max"`
@@ -122,6 +123,7 @@ type Latency struct {
 func (l *Latency) AddSamples(samples histogram.Histogram) {
 	l.Histogram.Merge(samples)
 	l.P50 = Round(l.Histogram.GetQuantile(0.5).Seconds())
+	l.P90 = Round(l.Histogram.GetQuantile(0.9).Seconds())
 	l.P99 = Round(l.Histogram.GetQuantile(0.99).Seconds())
 	l.P999 = Round(l.Histogram.GetQuantile(0.999).Seconds())
 	l.Max = Round(l.Histogram.GetQuantile(1).Seconds())
