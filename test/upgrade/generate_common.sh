@@ -1,9 +1,10 @@
+# shellcheck shell=bash
 # Sourced by the generate scripts, with the archive's name in $archive_name and the old binary in $1.
 # It enters a temporary directory, which it deletes on exit.
 set -euo pipefail
 
 proofrelay=$(realpath "${1:?usage: $0 OLD_PROOFRELAY}")
-archive=$(realpath "$(dirname "$0")")/testdata/$archive_name
+archive=$(realpath "$(dirname "$0")")/testdata/${archive_name:?}
 work_directory=$(mktemp -d)
 cd "$work_directory"
 trap 'jobs -p | xargs --no-run-if-empty kill; "$proofrelay" devnet down >/dev/null; rm -rf "$work_directory"' EXIT

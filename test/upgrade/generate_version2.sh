@@ -6,6 +6,7 @@
 #
 # Every amount is a distinct power of ten, so a balance shows which payments it contains.
 archive_name=version2.tar.gz
+# shellcheck source=test/upgrade/generate_common.sh
 source "$(dirname "$0")/generate_common.sh"
 
 "$proofrelay" devnet up --validators 4 --relayers 1 --gateways 1 --base-port 0 --block-intervals 500ms,1s --explorer=false >/dev/null

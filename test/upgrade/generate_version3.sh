@@ -7,6 +7,7 @@
 #
 # Every amount is a distinct power of ten, so a balance shows which payments it contains.
 archive_name=version3.tar.gz
+# shellcheck source=test/upgrade/generate_common.sh
 source "$(dirname "$0")/generate_common.sh"
 
 # call_procedure ADDRESS PATH calls a procedure with an empty request.
