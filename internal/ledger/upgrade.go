@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -51,6 +52,13 @@ func (e *execution) storeVersion() {
 	if e.active.Version >= protocol.Version3 && e.active.ActivationHeight == e.height {
 		e.channels.SetEntry(protocol.BuildVersionKey(), protocol.AppendUpgrade(nil, e.active))
 	}
+}
+
+// HasLaterVersion reports whether bundle has a transaction of a later version than the next block's, which that block
+// cannot hold even as a skipped one.
+func (s *State) HasLaterVersion(bundle *Bundle) bool {
+	return s.active.Version < protocol.LatestVersion &&
+		slices.ContainsFunc(bundle.Transactions, func(transaction Transaction) bool { return transaction.getVersion() > s.active.Version })
 }
 
 // checkTransactionVersion requires that the next block accepts the encoding of transaction. Each version from 3 on

@@ -136,3 +136,20 @@ func TestLosersOfARaceUseNoCapacity(t *testing.T) {
 	require.Empty(t, pool.ListCandidates())
 	require.Zero(t, pool.weight)
 }
+
+// A validator of the previous release cannot decode such a bundle, and bans the peer from which it has fetched one.
+func TestPoolDoesNotRelayABundleOfALaterVersion(t *testing.T) {
+	pair := ledgertest.NewPair(t, ledgertest.Options{Version: protocol.Version3})
+	c := newClusterOf(t, pair.Kestrel, 1, 0)
+	pool := c.pools[0]
+	body := protocol.EncodeBundle(append(c.signTransfers(1, 3, 1), c.signPayment("17", 5, 0)))
+	digest := protocol.NewBodyReference(body).Digest
+	deliverBundle(pool, peer.ID{1}, body)
+	require.Nil(t, pool.findBody(digest))
+
+	// The peer may be honest and a block ahead, so it is not banned, and the same bundle is accepted after the upgrade.
+	pair.Upgrade()
+	c.publishState()
+	deliverBundle(pool, peer.ID{1}, body)
+	require.Equal(t, body, pool.findBody(digest))
+}
