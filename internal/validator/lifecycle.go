@@ -38,7 +38,8 @@ func (n *node) followLedger(ctx context.Context) error {
 	}
 	syncer := catchup.NewSyncer(catchup.Options{
 		Genesis: n.genesis, Mesh: n.mesh, Peers: n.listPeerKeys(), TrustedHeader: n.options.TrustedHeader,
-		IsAtGenesis: n.isAtGenesis, Lease: n.lease, Chain: n.chain, Store: n.store, Replica: n.replica, Logger: n.logger,
+		IsAtGenesis: n.isAtGenesis, ListEmptyPeers: n.monitor.ListEmptyPeers,
+		Lease: n.lease, Chain: n.chain, Store: n.store, Replica: n.replica, Logger: n.logger,
 	})
 	for {
 		confirmed, err := n.catchUp(ctx, syncer)

@@ -18,6 +18,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/genesis"
 	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/internal/ledger/paymentlog"
+	"github.com/proofrelay/proofrelay/internal/validator/catchup"
 	"github.com/proofrelay/proofrelay/internal/validator/signer"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -81,7 +82,12 @@ func (c *paymentCluster) payOnce(identifiers ...string) {
 // requireRefusals checks that node alone reports every used ID with its height, and refuses to pay it again.
 func (c *paymentCluster) requireRefusals(node *testNode) {
 	c.t.Helper()
-	waitForHeight(c.nodes[1].getHeight()+1, node)
+	c.requireRefusalsAt(node, c.nodes[1].getHeight()+1)
+}
+
+func (c *paymentCluster) requireRefusalsAt(node *testNode, minHeight uint64) {
+	c.t.Helper()
+	waitForHeight(minHeight, node)
 	service := proofrelayv1connect.NewLedgerServiceClient(http.DefaultClient, "http://"+node.config.APIAddress)
 	sender := c.sender.Address()
 	findUse := func(identifier string) *proofrelayv1.PaymentUse {
@@ -124,6 +130,11 @@ func (n *testNode) listLedgerFiles(directory string) []string {
 	return paths
 }
 
+func (n *testNode) waitForCheckpoint(minHeight uint64) {
+	n.t.Helper()
+	require.Eventually(n.t, func() bool { return uint64(n.getMetric("proofrelay_store_checkpoint_height")) >= minHeight }, waitTimeout, pollInterval)
+}
+
 func TestUsedPaymentIDIsRefusedAfterDamageAndAfterASnapshot(t *testing.T) {
 	t.Parallel()
 	c := createPaymentCluster(t, pruningCluster)
@@ -142,9 +153,7 @@ func TestUsedPaymentIDIsRefusedAfterDamageAndAfterASnapshot(t *testing.T) {
 
 	// A stop writes nothing to the payment log, so it leaves the files that a kill or a power loss would.
 	t.Log("a restart from a checkpoint")
-	require.Eventually(t, func() bool {
-		return uint64(node.getMetric("proofrelay_store_checkpoint_height")) >= c.useHeights["first of a segment"]
-	}, waitTimeout, pollInterval)
+	node.waitForCheckpoint(c.useHeights["first of a segment"])
 	c.payOnce("after a checkpoint")
 	waitForHeight(c.useHeights["after a checkpoint"], node)
 	stopNodes(node)
@@ -176,6 +185,55 @@ func TestUsedPaymentIDIsRefusedAfterDamageAndAfterASnapshot(t *testing.T) {
 	stopNodes(c.nodes[2])
 	c.payOnce("with the vote of the restored validator")
 	c.requireRefusals(node)
+}
+
+// The payment log and its index are then ahead of the loaded state, usually by the end of a segment too.
+func TestUsedPaymentIDIsRefusedAfterAFallbackToTheOlderCheckpoint(t *testing.T) {
+	t.Parallel()
+	c := createPaymentCluster(t, pruningCluster)
+	node := c.nodes[0]
+	startNodes(c.nodes...)
+	waitForHeight(1, c.nodes...)
+	node.waitForCheckpoint(1)
+	c.payOnce("last of a segment", "first of a segment")
+	node.waitForCheckpoint(c.useHeights["first of a segment"])
+	stopNodes(node)
+	require.NoError(t, truncateToHalf(slices.Max(node.listLedgerFiles("checkpoints"))))
+
+	startNodes(node)
+	waitForLog(node, "checkpoint is unusable")
+	c.requireRefusals(node)
+	require.Zero(t, node.getMetric(fetchedRecordsSeries))
+	stopNodes(c.nodes[2])
+	c.payOnce("with the vote of the restarted validator")
+	c.requireRefusals(node)
+}
+
+// The only validator with data has pruned the first blocks, so the others must select its snapshot.
+func TestUsedPaymentIDIsRefusedAfterASnapshotOfATrustedHeader(t *testing.T) {
+	t.Parallel()
+	c := createPaymentCluster(t, pruningCluster)
+	source := c.nodes[1]
+	wiped := []*testNode{c.nodes[0], c.nodes[2], c.nodes[3]}
+	startNodes(c.nodes...)
+	waitForHeight(1, c.nodes...)
+	c.payOnce("last of a segment", "first of a segment")
+	require.Eventually(t, func() bool {
+		return uint64(source.getMetric("proofrelay_store_earliest_height")) > c.useHeights["first of a segment"]
+	}, waitTimeout, pollInterval)
+	stopNodes(wiped...)
+	for _, node := range wiped {
+		node.wipeData()
+	}
+	startNodes(wiped[1:]...)
+	waitForLog(wiped[1], "no quorum of the 3 configured peers")
+
+	wiped[0].options.TrustedHeader = catchup.NewHeaderID(source.getLatestHeader())
+	startNodes(wiped[0])
+	for _, node := range wiped {
+		waitForLog(node, "restored snapshot")
+		c.requireRefusalsAt(node, source.getHeight())
+	}
 }
 
 func TestReplayFromTheGenesisRestoresThePaymentLog(t *testing.T) {

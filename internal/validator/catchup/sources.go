@@ -50,9 +50,10 @@ func (s *Syncer) selectSource(responses peersync.StatusResponses, validators pro
 	})
 	s.isRebuilding = s.isRebuilding || height == 0
 	maxSnapshotBytes := computeSnapshotLimit(responses, len(s.options.Peers))
+	peerStatuses := s.addEmptyPeers(responses)
 	byFailureCount := make(map[int]peersync.StatusResponses)
 	for _, response := range responses {
-		if response.SnapshotBytes > maxSnapshotBytes || (canApplyBlocks && !s.isSnapshotJustified(responses, validators, height, response.SnapshotHeight)) {
+		if response.SnapshotBytes > maxSnapshotBytes || (canApplyBlocks && !s.isSnapshotJustified(peerStatuses, validators, height, response.SnapshotHeight)) {
 			response.SnapshotHeight = 0
 		}
 		if failures := s.failures[response.PublicKey]; time.Now().After(failures.retryAt) {
@@ -65,6 +66,21 @@ func (s *Syncer) selectSource(responses peersync.StatusResponses, validators pro
 		}
 	}
 	return source, useSnapshot, isFound
+}
+
+// addEmptyPeers returns a copy of responses in which each peer that has lost its data has height 0. Only the choice of
+// a snapshot may count those peers. They confirm neither a download nor the tip.
+func (s *Syncer) addEmptyPeers(responses peersync.StatusResponses) peersync.StatusResponses {
+	extended := slices.Clone(responses)
+	if s.options.ListEmptyPeers == nil {
+		return extended
+	}
+	for _, key := range s.options.ListEmptyPeers() {
+		if !slices.ContainsFunc(responses, func(response peersync.StatusResponse) bool { return response.PublicKey == key }) {
+			extended = append(extended, peersync.StatusResponse{PublicKey: key})
+		}
+	}
+	return extended
 }
 
 // isSnapshotJustified reports whether more than a third of the ledger's nodes, or of the voting power,

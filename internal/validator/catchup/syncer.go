@@ -44,11 +44,13 @@ type Options struct {
 	TrustedHeader HeaderID
 	// IsAtGenesis, unless nil, reports whether an empty chain means that the validator has never had a block.
 	IsAtGenesis func() bool
-	Lease       *SetLease
-	Chain       *consensus.Chain
-	Store       *store.Store
-	Replica     *replica.Replica
-	Logger      *slog.Logger
+	// ListEmptyPeers, unless nil, returns the peers that report no height because they may have lost their data.
+	ListEmptyPeers func() []protocol.PublicKey
+	Lease          *SetLease
+	Chain          *consensus.Chain
+	Store          *store.Store
+	Replica        *replica.Replica
+	Logger         *slog.Logger
 }
 
 // Syncer advances the chain while the consensus engine is stopped.

@@ -2,6 +2,7 @@ package peersync
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -44,13 +45,18 @@ type Monitor struct {
 
 	mutex     sync.Mutex
 	responses map[peer.ID]StatusResponse
+	// emptyAt has the time of the latest query of each peer that answered it with errNoBlocks.
+	emptyAt   map[peer.ID]bootclock.Time
 	isQueried map[peer.ID]bool
 	stateID   protocol.Hash
 }
 
 // NewMonitor returns a monitor without answers.
 func NewMonitor(mesh *peer.Mesh, clock *ledgerclock.Clock) *Monitor {
-	return &Monitor{mesh: mesh, clock: clock, responses: make(map[peer.ID]StatusResponse), isQueried: make(map[peer.ID]bool)}
+	return &Monitor{
+		mesh: mesh, clock: clock,
+		responses: make(map[peer.ID]StatusResponse), emptyAt: make(map[peer.ID]bootclock.Time), isQueried: make(map[peer.ID]bool),
+	}
 }
 
 // AnnounceSigningState makes all later queries carry stateID, which a peer records if it is the
@@ -97,6 +103,9 @@ func (m *Monitor) queryPeer(ctx context.Context, id peer.ID) {
 	delete(m.isQueried, id)
 	if err == nil {
 		m.responses[id] = response
+		delete(m.emptyAt, id)
+	} else if remote := (*peer.RemoteError)(nil); errors.As(err, &remote) && remote.Message == errNoBlocks.Error() {
+		m.emptyAt[id] = response.requestedAt
 	}
 }
 
@@ -127,6 +136,19 @@ func (m *Monitor) ListResponses() StatusResponses {
 		}
 	}
 	return fresh
+}
+
+// ListEmptyPeers returns the peers whose fresh answer is that they have no block, and may have lost their data. That
+// says nothing about the ledger's height, so ListResponses omits them.
+func (m *Monitor) ListEmptyPeers() (keys []protocol.PublicKey) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for id, requestedAt := range m.emptyAt {
+		if bootclock.Since(requestedAt) < ResponseLifetime {
+			keys = append(keys, protocol.PublicKey(id))
+		}
+	}
+	return keys
 }
 
 // IsResponsive reports whether the peer has a fresh answer.

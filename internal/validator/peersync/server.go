@@ -29,6 +29,9 @@ type Server struct {
 	IsHeightKnown func() bool
 }
 
+// errNoBlocks answers a tip query while Server.IsHeightKnown is false. Peers recognize its text, so that must not change.
+var errNoBlocks = errors.New("validator has no block, and may have lost its data")
+
 // RegisterHandlers serves the protocol on mesh.
 func (s *Server) RegisterHandlers(mesh *peer.Mesh) {
 	mesh.HandleRequest(peer.TypeTipQuery, s.serveStatus)
@@ -44,7 +47,7 @@ func (s *Server) RegisterHandlers(mesh *peer.Mesh) {
 // serveStatus answers a tip query, whose payload is the ID of the requester's signing state, or zero.
 func (s *Server) serveStatus(_ context.Context, from peer.ID, payload []byte) ([]byte, error) {
 	if !s.IsHeightKnown() {
-		return nil, errors.New("validator has no block, and may have lost its data")
+		return nil, errNoBlocks
 	}
 	reader := protocol.NewReader(payload)
 	announcedID := reader.ReadHash("state_id")
