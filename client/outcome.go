@@ -63,7 +63,9 @@ func (l *Ledger) refreshBatch(ctx context.Context, batch batchStatuses) error {
 	}
 	for _, status := range batch {
 		if destinationErr != nil && (isSaved(status) || status.State == StateUndetermined) {
+			isSavedAtSource := isSaved(status)
 			status.setUndetermined(destinationErr)
+			status.isSavedAtSource = isSavedAtSource
 		}
 	}
 	if destinationErr == nil {

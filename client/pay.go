@@ -161,7 +161,12 @@ func listResults(payments []*payment, until State) []PaymentResult {
 	results := make([]PaymentResult, len(payments))
 	for index, p := range payments {
 		step, err := p.decideStep(0, until)
-		results[index] = PaymentResult{Status: new(*p.status), IsDone: step == stepFinish, Err: err}
+		status := new(*p.status)
+		if status.limitTo(until); isUnprovenUse(err) {
+			// The transaction that this call signed has lost, and the winner is not known.
+			status = &Status{State: StateUnknown, PaymentID: p.id, Cause: err}
+		}
+		results[index] = PaymentResult{Status: status, IsDone: step == stepFinish, Err: err}
 	}
 	return results
 }

@@ -109,8 +109,9 @@ func TestUsedIDWithoutAProofIsRetryableAndHidesNoOther(t *testing.T) {
 
 	request := newTransferRequest()
 	request.ID = "paid"
-	_, err = n.kestrel.sdk.Pay(n.ctx, senderKey.Signer(), request, client.WaitOptions{})
+	status, err := n.kestrel.sdk.Pay(n.ctx, senderKey.Signer(), request, client.WaitOptions{})
 	require.ErrorIs(t, err, client.ErrPaymentUnproven)
+	require.Equal(t, &client.Status{State: client.StateUnknown, PaymentID: searchedIDs[0], Cause: err}, status)
 }
 
 func TestSearchWaitsForTheEventsOfTheLatestBlock(t *testing.T) {

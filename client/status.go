@@ -87,6 +87,8 @@ type Status struct {
 	// isBatchUnsettled is set with HistoryIncomplete if the source still has the commitment of the transfer's batch.
 	// The settlement may then be in a future block.
 	isBatchUnsettled bool
+	// isSavedAtSource is set in StateUndetermined if the source shows no settlement, and only the destination has failed.
+	isSavedAtSource bool
 	// LastFailure is one validator's unverified reason for not executing the transaction, or nil.
 	LastFailure error
 
@@ -173,6 +175,7 @@ func (s *Status) setState(state State) {
 	s.HistoryIncomplete = false
 	s.Cause = nil
 	s.isBatchUnsettled = false
+	s.isSavedAtSource = false
 	s.DestinationHeight = 0
 	s.Declined = false
 	s.Refundable = false
@@ -182,6 +185,14 @@ func (s *Status) setUndetermined(cause error) {
 	s.setState(StateUndetermined)
 	s.Cause = cause
 	s.HistoryIncomplete = errors.Is(cause, ErrHistoryPruned)
+}
+
+// limitTo makes s the result of a wait for until. A wait for StateSaved asks only the source, so an outage of the destination
+// must not change its result when the transfer is found by its payment ID.
+func (s *Status) limitTo(until State) {
+	if until == StateSaved && s.isSavedAtSource {
+		s.setState(StateSaved)
+	}
 }
 
 // isOutcomeLost reports whether no later query can determine the outcome of a transfer.

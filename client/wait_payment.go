@@ -92,6 +92,10 @@ func (w *waiter) runWait(ctx context.Context) (*Status, error) {
 		status, err = w.followWinner(ctx, replaced.status)
 	}
 	status.PaymentID = w.payment.PaymentID
+	if isUnprovenUse(err) && status.Included.Height == 0 {
+		status.setState(StateUnknown)
+		status.Cause = err
+	}
 	if cancel, isCancel := w.payment.Operation.(*protocol.CancelPayment); isCancel && status.State == StateCancelled && status.ID == w.reference.ID {
 		// The inclusion proves the ID, which covers these fields.
 		status.setRecord(&protocol.RecordedPayment{Sender: w.payment.Sender(), PaymentID: status.PaymentID, Kind: status.Kind, Cancel: *cancel})
@@ -103,6 +107,7 @@ func (w *waiter) followWinner(ctx context.Context, winner *Status) (*Status, err
 	if winner.State == StateConflict {
 		return winner.Winner, newConflictError(winner.Winner)
 	}
+	winner.limitTo(w.options.Until)
 	if w.options.OnProgress != nil {
 		w.options.OnProgress(new(*winner))
 	}

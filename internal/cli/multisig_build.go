@@ -120,7 +120,7 @@ func (a *application) buildMultisigTransaction(ctx context.Context, ledger *clie
 		return client.ErrNetworkFileOutdated
 	}
 	if options.kind == protocol.OperationCancelPayment && options.request.Denom == "" {
-		options.request.Denom = selectFeeDenom(ctx, ledger, account.Address(), protocol.CountMinimumFees(int(account.Threshold), true))
+		options.request.Denom = selectFeeDenom(ctx, ledger, account.Address(), protocol.CountMinimumFees(account.Threshold, true))
 	}
 	if err := options.resolveFee(ctx, ledger, account); err != nil {
 		return err

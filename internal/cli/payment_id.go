@@ -13,6 +13,7 @@ import (
 
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/payoutfile"
+	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -99,19 +100,36 @@ func (a *application) payOnce(
 	result := newUnknownResult(ledger, request.ID, nil)
 	a.payment.markSubmitted()
 	err := wait.runWithTimeout(ctx, func(ctx context.Context) (err error) {
-		if request.ID, err = selectSpelling(ctx, ledger, key.Address(), request); err != nil {
-			result.status.Cause = err
-			return err
+		// Only the inclusion shows which transaction has the ID.
+		options := a.newWaitOptions(ledger, cmp.Or(wait.until, client.StateSaved))
+		for {
+			if request.ID, err = selectSpelling(ctx, ledger, key.Address(), request); err == nil {
+				break
+			}
+			if ctx.Err() == nil || result.status.Cause == nil {
+				result.status.Cause = err
+			}
+			if !isOutage(err) || errors.Is(err, client.ErrPaymentUnproven) {
+				return err
+			}
+			options.OnRetry(err)
+			if err := poll.Sleep(ctx, disseminationDelay); err != nil {
+				return err
+			}
 		}
 		result.identifier = request.ID
-		// Only the inclusion shows which transaction has the ID.
-		result.status, err = ledger.Pay(ctx, key.Signer(), request, a.newWaitOptions(ledger, cmp.Or(wait.until, client.StateSaved)))
+		result.status, err = ledger.Pay(ctx, key.Signer(), request, options)
 		return err
 	})
 	if err == nil {
 		err = checkOutcome(result.status)
 	}
 	return a.printPayment(ctx, result, wait, err)
+}
+
+// isOutage reports whether err may end without any action. A ledger that does not accept payment IDs yet is no outage.
+func isOutage(err error) bool {
+	return errors.Is(err, client.ErrUnavailable) && protocol.GetRejectionCode(err) == ""
 }
 
 // selectSpelling returns the spelling of request.ID that is used, and otherwise the exact one. It refuses a new transfer

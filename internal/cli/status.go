@@ -183,6 +183,11 @@ func (a *application) showTransaction(ctx context.Context, reference client.Refe
 	return errors.Join(err, a.printTransaction(ctx, search.ledger, queryTransactionReport(ctx, search.ledger, status)))
 }
 
+// endsWait reports whether status needs no wait for until. In an outage of the destination, the source alone shows that a transfer is saved.
+func endsWait(status *client.Status, until client.State) bool {
+	return (status.State != client.StateUndetermined || status.HistoryIncomplete) && status.State.HasReached(until)
+}
+
 func (a *application) followTransaction(ctx context.Context, search *transactionSearch, options *statusFlags) (err error) {
 	if search.sdk, err = a.openClient(); err != nil {
 		return err
@@ -197,7 +202,7 @@ func (a *application) followTransaction(ctx context.Context, search *transaction
 		return search.findTransaction(ctx)
 	}
 	err = a.waitForLedger(ctx, search, options.validUntilHeight)
-	if err != nil || !search.provesLedger(search.status) || search.status.State.HasReached(until) {
+	if err != nil || !search.provesLedger(search.status) || endsWait(search.status, until) {
 		return err
 	}
 	latest, err := search.ledger.Wait(ctx, search.reference, a.newWaitOptions(search.ledger, until))

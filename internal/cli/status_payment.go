@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -103,7 +102,7 @@ func (a *application) followPayment(
 	until := options.wait.until
 	results, err := findOnLedgers(ctx, ledgers, sender, options.payment.identifier)
 	for until != "" && (len(results) == 0 || !results[0].isUsed()) {
-		if err != nil && (!errors.Is(err, client.ErrUnavailable) || protocol.GetRejectionCode(err) != "") {
+		if err != nil && !isOutage(err) {
 			return results, err
 		}
 		if err := poll.Sleep(ctx, min(disseminationDelay, ledgers[0].Schedule().BlockInterval)); err != nil {
@@ -111,7 +110,7 @@ func (a *application) followPayment(
 		}
 		results, err = findOnLedgers(ctx, ledgers, sender, options.payment.identifier)
 	}
-	if until == "" || results[0].status.State.HasReached(until) {
+	if until == "" || endsWait(results[0].status, until) {
 		return results, err
 	}
 	first := &results[0]
