@@ -27,3 +27,4 @@ with `--ledger` one failing endpoint ended the search at the first pruned block.
 | `Weiß` was paid by an earlier release. With a lost store, `WEISS` with another amount was paid again. | The search also tries `ß` for each of the first four `ss`. |
 | With `--ledger`, an outage that concerned one `id` hid that the other ledger had paid a later one. This was found in the code. | `CheckUnusedIDs` reports a used ID first. |
 | An empty `sslmode=` in the example's URL turned off the certificate check. | It is refused. |
+| With a lost store and one paid row whose block every endpoint had pruned, `payout` retried without end and paid no new row. Another independent tester (a model) found this. | That row gets a failure, and the others are paid. Such an `id` of the other ledger ends the run. |

@@ -22,9 +22,9 @@ func (p *Payer) checkList(ctx context.Context, entries []*Entry) error {
 		if _, err := p.refreshEntries(ctx, selectOpenEntries(entries)); err != nil {
 			return err
 		}
-		// The unknown outcome of an executed transfer is no fault of the list.
+		// The unknown outcome of an executed transaction is no fault of the list, and its block may be pruned for good.
 		refused := slices.DeleteFunc(slices.Clone(entries), func(entry *Entry) bool {
-			return entry.State == StateSaved && !errors.Is(entry.Failure, ErrReusedID)
+			return errors.Is(entry.Failure, client.ErrPaymentUnproven) || (entry.State == StateSaved && !errors.Is(entry.Failure, ErrReusedID))
 		})
 		unpaid := selectUnpaidEntries(entries)
 		if err := summarizeFailures(refused); err != nil || len(unpaid) == 0 {

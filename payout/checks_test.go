@@ -112,6 +112,11 @@ func TestUsedIDWithoutItsBlockDoesNotBlockOtherWithdrawals(t *testing.T) {
 	require.NotEmpty(t, entries, err)
 	require.ErrorIs(t, entries[0].Failure, client.ErrPaymentUnproven)
 	require.Equal(t, []State{StateUnsigned, StateSigned}, []State{entries[0].State, entries[1].State})
+
+	entries, err = p.openPayer().Pay(p.ctx, []Withdrawal{unproven}, func(_ []*Entry, outage error) { require.NoError(t, outage) })
+	require.NoError(t, err)
+	require.ErrorIs(t, entries[0].Failure, client.ErrPaymentUnproven)
+	require.Empty(t, p.checkList(p.openPayer(), unproven, newWithdrawal("3", "kestrel", 100)))
 }
 
 // wrapTransport replaces the paying ledger by that of a client whose requests pass through wrap.

@@ -128,7 +128,8 @@ func Open(options Options) (*Payer, error) {
 
 // Pay returns one entry per withdrawal once each is final or has a Failure. It signs nothing, and returns no entries,
 // unless all withdrawals are new or unchanged and the sender can pay them. After that check it returns the
-// entries with any error. It waits through outages.
+// entries with any error. It waits through outages, but not for the block of an ID that is attested as used: that entry
+// gets client.ErrPaymentUnproven as its Failure, and the others are paid.
 //
 // onProgress, if not nil, is called before the first round and after each, with the outage that ended it early.
 // For an outage during the check it gets no entries.

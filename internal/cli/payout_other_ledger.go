@@ -135,7 +135,9 @@ func (g *otherLedgerGuard) checkUnusedIDs(ctx context.Context, ids []string) (un
 	case err == nil:
 		return unusedHeight, nil
 	case errors.Is(err, client.ErrPaymentUnproven):
-		// A quorum attests that an ID is used, so --ledger must not skip this error.
+		// A quorum attests that an ID is used, so --ledger must not skip this error, and no retry can permit the run.
+		// The result therefore must not match client.ErrUnavailable.
+		return 0, &exitError{exitUnavailable, fmt.Errorf("ledger %s has used one of the new ids: %s", other.ID(), err.Error())}
 	case errors.Is(err, client.ErrUnavailable) && g.selectingDenom == "" && ctx.Err() == nil:
 		if isUnread && !g.options.SkipHistory {
 			// The ledger answers, so the run keeps looking up payment IDs there.
