@@ -10,12 +10,12 @@ asks for a promise that 0.3.0 withdrew. A sentence that merely describes a bug's
 
 | Expected failure | Verdict | Reason |
 |---|---|---|
-| `TestKnownBugOnlyListedEndpointForgesWithRetiredKeys` | Reclassified | One dishonest endpoint of one violates "at most a third of its gateway operators [...] are dishonest". The trust model now names the consequence. |
-| `TestKnownBugRequestExecutesOutOfOrder` | Reclassified | The changelog of 0.3.0 withdraws that promise and gives the replacement, account sequences. The API guide says that any order is possible. |
+| The only listed endpoint forges a result with retired keys | Reclassified | One dishonest endpoint of one violates "at most a third of its gateway operators [...] are dishonest". The trust model now names the consequence. |
+| The transactions of one request execute out of order | Reclassified | The changelog of 0.3.0 withdraws that promise and gives the replacement, account sequences. The API guide says that any order is possible. |
 | `TestKnownBugRestoredCopyResumesAfterAnUnseenVote` | Stays | The trigger is an old disk on one validator of four. The model permits that ("replaced by an old copy") and lists its cost as silence. It counts the validator as Byzantine only because it resumes, which is the bug itself, and a quarter is still less than a third. |
 | `TestKnownBugSecondProcessSignsAcrossAPartition` | Stays | No assumption says that a key has one process. The runbook forbids a second one, but it is not the trust model, and one Byzantine validator of four violates nothing. |
 | `TestKnownBugPeriodOmitsBlocksDatedByWrongClocks` | Restored | The model assumes nothing about clocks. "Displayed times shift to the median clock" is a listed cost, and does not mention statements. The replacement is less strict: see below. |
-| `TestKnownBugUnannouncedPaymentOfAChangedRowIsRepeated` | Partly fixed | A payment that 0.2.0 signed before the activation is now found, which is the case that this test and its sibling for the exchange ran. Their row also named a 0.2.0 that runs concurrently, and that remains: see below. |
+| An unannounced payment of a changed row is repeated | Partly fixed | A payment that 0.2.0 signed before the activation is now found, which is the case that this test and its sibling for the exchange ran. Their row also named a 0.2.0 that runs concurrently, and that remains: see below. |
 
 ## Wrong clocks
 
@@ -45,11 +45,11 @@ A search without an end would find it, but would make every run read every block
 
 | Former test | Replacement | Judgment |
 |---|---|---|
-| `TestKnownBugWipedValidatorPassesAsNew` | `TestWipedValidatorIsNotNewAlthoughNoPeerContradictsIt` | Stricter: the same trigger, no signing decision at all, and the validator must vote again later. |
-| `TestKnownBugIsolatedValidatorAcceptsRetiredKeys` | `TestClosedVoteGateStaysClosedWithoutTheConfiguredPeers` | Stricter: the same setup, with one accepted outcome instead of two. |
+| A wiped validator passes as new (expected failure) | `TestWipedValidatorIsNotNewAlthoughNoPeerContradictsIt` | Stricter: the same trigger, no signing decision at all, and the validator must vote again later. |
+| An isolated validator accepts retired keys (expected failure) | `TestClosedVoteGateStaysClosedWithoutTheConfiguredPeers` | Stricter: the same setup, with one accepted outcome instead of two. |
 | `retired-key-at-height-zero-forks-wiped-validator` | `TestRetiredGenesisKeyDoesNotForkAWipedValidator` | As strict for a wiped validator. Two validators that were initialized and never had a block still follow a retired genesis quorum, but then over a third of their peers are retired or lag behind a set change, which the model excludes. |
 | `rebooted-small-validators-stay-at-genesis` | `TestSmallValidatorsThatMissedTheGenesisCatchUp` | As strict: a first start after the genesis has no lease, like a reboot. |
-| `TestPeerAtHeightZeroCountsOnlyAfterThatHeightWasTheTip` | `TestPeerAtHeightZeroCountsOnlyForAValidatorThatNeverHadABlock` | The case of a wiped peer moved to the first replacement above, which checks that such a peer confirms nothing. |
+| A peer at height zero counts only after that height was the tip | `TestPeerAtHeightZeroCountsOnlyForAValidatorThatNeverHadABlock` | The case of a wiped peer moved to the first replacement above, which checks that such a peer confirms nothing. |
 | Tests that wipe a validator | The same tests, which now repeat `validator init` | As strict: without that step they would no longer reach the peers' veto. |
-| `TestFirstBlockIsDelayedForPeersThatHaveNotConfirmedHeightZero` | None | The delay was deleted, and the late start above covers its purpose. |
-| `TestClosedVoteGateDelaysVotesOnceForABoundedTime` | None | Weaker in progress. It guaranteed that a running validator votes again after 4 s without its `peers`. That guarantee is gone, and the trust model has a new condition for progress. The README lists the stall, which is now wider. |
+| The first block is delayed for peers that have not confirmed height zero | None | The delay was deleted, and the late start above covers its purpose. |
+| A closed vote gate delays votes once, for a bounded time | None | Weaker in progress. It guaranteed that a running validator votes again after 4 s without its `peers`. That guarantee is gone, and the trust model has a new condition for progress. The README lists the stall, which is now wider. |
