@@ -1,6 +1,7 @@
 package faults_test
 
 import (
+	"fmt"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -59,7 +60,7 @@ func TestConflictingHeadersFreezeTheClientUntilOperatorsRecoverIt(t *testing.T) 
 	n.waitForBlocks(n.Osprey, 2)
 	n.saveTransfers(distantTimeout)
 	n.requireSettlement()
-	n.requireConsistentHistory()
+	n.requireConsistentHistory(fmt.Sprintf("the light client accepted protocol_root %s at height %d,", forged.Trailer.ProtocolRoot, forged.Height()))
 }
 
 // forgeTipHeader returns a header with other roots than the tip of ledger, signed by the same validators.

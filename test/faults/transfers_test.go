@@ -200,11 +200,15 @@ func (n *testNetwork) requireOutcomes(source *client.Ledger, denom string) {
 }
 
 // requireConsistentHistory audits every block, and checks the status that the SDK reports for each transfer.
-func (n *testNetwork) requireConsistentHistory() {
+// The audit must report exactly one violation for each of expectedViolations, which are substrings.
+func (n *testNetwork) requireConsistentHistory(expectedViolations ...string) {
 	n.t.Helper()
 	report, err := audit.Run(n.ctx, n.Client)
 	require.NoError(n.t, err)
-	require.Empty(n.t, report.Violations)
+	require.Len(n.t, report.Violations, len(expectedViolations))
+	for index, expected := range expectedViolations {
+		require.Contains(n.t, report.Violations[index].String(), expected)
+	}
 	require.Equal(n.t, len(n.transfers), report.Ledgers[0].SentPackets+report.Ledgers[1].SentPackets)
 	for _, saved := range n.transfers {
 		expected := client.StateAcknowledged
