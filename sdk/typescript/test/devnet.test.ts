@@ -12,7 +12,7 @@ import { callUnary, parseBytes, parseFields, parseList } from "../src/transport.
 import { runInBrowser } from "./browser.ts";
 import { runOnMockClock } from "./clock.ts";
 import { createFakeSockets, type Faults, injectFaults, repeatChunk, streamUpdate } from "./faults.ts";
-import { forgeEmptyBalances, forgeNonInclusion } from "./forgery.ts";
+import { forgeEmptyBalances, forgeNonInclusion, forgePaymentLookups } from "./forgery.ts";
 import { createProject } from "./harness.ts";
 
 await test("the installed package on a devnet", { timeout: 900_000 }, async (context) => {
@@ -239,6 +239,8 @@ await test("the installed package on a devnet", { timeout: 900_000 }, async (con
   await context.test("a set change is followed, and its retired keys prove nothing", async (forgeryContext) => {
     const [kestrel] = network.ledgers;
     const retired = [1, 2, 3].map((index) => readKey(`kestrel/validator/${index}/validator`));
+    const request = { ...createPayment("kestrel"), ledgerId: "kestrel", id: "before the set change" };
+    const earlierPayment = await client.pay(alice, request, { signal });
     const removals = retired.map(({ publicKey }) => `--remove ${hex.encode(publicKey)}`).join(" ");
     await runCommand(`governance propose validators --ledger kestrel ${removals} --output change.toml`);
     for (const index of [0, 1, 2]) await runCommand(`governance approve change.toml --key devnet/kestrel/validator/${index}/validator.key --output ${index}.approval`);
@@ -276,6 +278,21 @@ await test("the installed package on a devnet", { timeout: 900_000 }, async (con
     const first = await callGateway("kestrel/proofrelay.v1.LedgerService/GetHeader", { height: "1" });
     const premature = createForger(await forgeNonInclusion(kestrel, paid.id, paid.validUntilHeight, retired), first.header as string);
     await assert.rejects(createLoneClient(premature).getStatus(paid), /header 1 is below/);
+
+    await forgeryContext.test("only the new set attests a payment ID", async () => {
+      for (const wallet of [client, new sdk.Client(network)]) {
+        assert.equal((await wallet.pay(alice, request, { signal })).id, earlierPayment.id);
+        assert.equal((await wallet.findPayment(aliceAddress, "never used")).state, "unused");
+      }
+      const query = { sender: aliceAddress, paymentIds: [sdk.derivePaymentId(request.id)], height: 1n << 40n };
+      const findWithSigners = async (signers: typeof retired) => {
+        const lookups = await forgePaymentLookups(kestrel, query, signers);
+        return createLoneClient({ GetPayments: () => Response.json(lookups) }).findPayment(aliceAddress, request.id);
+      };
+      await assert.rejects(findWithSigners(retired), sdk.UnavailableError);
+      // The same forgery with the remaining key passes, which shows that only the signers made the first one fail.
+      assert.equal((await findWithSigners([readKey("kestrel/validator/0/validator")])).state, "unused");
+    });
 
     await forgeryContext.test("a page with one gateway asks validators", async (browserContext) => {
       const forgedAnswers = { GetTips: { tips: [{ ledgerId: "kestrel", header: balances.header }] }, GetHeader: balances, GetBalances: balances };
