@@ -29,7 +29,7 @@ func TestBrowserShowsPausesQuotasAndTheCauseOfADecline(t *testing.T) {
 	n.executeOperations(n.newTransfer("first"))
 	tab.waitForText(".ledger .badge, .warning", "^Warning: ukes is paused on kestrel, .* denom paused live$")
 	tab.waitForText("[aria-label^=Pauses] tbody",
-		"^ukes kestrel paused no limit no limit – kestrel/uusd osprey limited no limit 1,500,010 of 3,000,020 kestrel/uusd 60 min$")
+		`^ukes kestrel paused no limit no limit – kestrel/uusd osprey limited no limit 1,500,010 of 3,000,020 kestrel/uusd \(3\.00002 USD\) 60 min$`)
 	n.executeOperations(n.newTransfer("second"))
 	tab.waitForText(".ledger .badge", "^denom paused quota exhausted$")
 
