@@ -55,6 +55,7 @@ func unpackArchive(t *testing.T, archivePath string) *oldNetwork {
 	if testing.Short() {
 		t.Skip("starts validator processes")
 	}
+	t.Parallel()
 	n := &oldNetwork{t: t, workDirectory: t.TempDir()}
 	output, err := exec.Command("tar", "-xmzf", archivePath, "-C", n.workDirectory).CombinedOutput()
 	require.NoError(t, err, "%s", output)
