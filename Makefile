@@ -12,7 +12,8 @@ FUZZ_TIME ?= 2000x
 JOB_COUNT ?= 2
 
 .PHONY: build compile-tests demo dist generate clean \
-	test test-race test-ifma test-browser test-typescript test-alerts test-dist test-broken-builds test-known-bugs fuzz promise-check byzantine-load \
+	test test-race test-race-parallel test-race-synctest test-ifma test-browser test-typescript test-alerts test-dist \
+	test-broken-builds test-broken-promisecheck test-broken-simulation test-known-bugs fuzz promise-check byzantine-load \
 	lint lint-go lint-proto lint-javascript lint-shell
 
 build:
@@ -37,7 +38,10 @@ compile-tests:
 	go list -deps -test -export ./... >/dev/null
 	go list -deps -test -export -race ./... >/dev/null
 
-test:
+# Without this variable, each test that starts a devnet links a binary of its own.
+test test-browser: export PROOFRELAY_TEST_EXECUTABLE = $(CURDIR)/bin/proofrelay
+
+test: build
 	go test -timeout 40m ./...
 
 # Go 1.26 runs all timers of a synctest bubble in one race detector context, and can crash when two
@@ -46,8 +50,12 @@ test:
 SYNCTEST_PACKAGES = $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | awk '/testing\/synctest/ {print $$1}')
 
 # Needs a C compiler.
-test-race:
+test-race: test-race-parallel test-race-synctest
+
+test-race-parallel:
 	@go test -race -short -timeout 20m $(filter-out $(SYNCTEST_PACKAGES),$(shell go list ./...))
+
+test-race-synctest:
 	@go test -race -short -timeout 20m -cpu 1 -parallel 1 $(SYNCTEST_PACKAGES)
 
 # Compares the AVX-512 signature verifier and hashes with the libraries. -v shows the skips on a processor that lacks IFMA.
@@ -55,7 +63,7 @@ test-ifma:
 	go test -count 1 -v ./internal/batchverify/... ./internal/batchhash
 
 # Needs Chromium.
-test-browser:
+test-browser: build
 	go test -tags browser -run TestBrowser ./internal/explorer
 
 # Needs Node.js and Chromium.
@@ -71,8 +79,10 @@ test-dist: dist
 	scripts/test-release.sh '$(VERSION)'
 
 # Shows that the promise checker and the simulation fail on deliberately broken builds.
-test-broken-builds:
-	go test -timeout 40m -p 1 ./test/promisecheck ./test/simulation -run BrokenBuilds -parallel $(JOB_COUNT) -broken-builds
+test-broken-builds: test-broken-promisecheck test-broken-simulation
+
+test-broken-promisecheck test-broken-simulation: test-broken-%:
+	go test -timeout 40m ./test/$* -run BrokenBuilds -parallel $(JOB_COUNT) -broken-builds
 
 # Prints whether each known issue of the README still shows. Needs Linux, jq and curl.
 test-known-bugs:
