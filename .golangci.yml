@@ -72,7 +72,7 @@ linters:
         outside-validator:
           files:
             - "**/{client,payout}/**"
-            - "**/internal/{alloctest,blocktime,bootclock,cometconvert,decimal,editdistance,genesis,hashindex,parallel,poll,statement,trust}/**"
+            - "**/internal/{alloctest,blocktime,bootclock,cometconvert,decimal,editdistance,genesis,hashindex,migrate,parallel,poll,statement,trust}/**"
             - "!**/internal/genesis/{launch,spec}/**"
             - "**/internal/{apiserver,audit,batchverify,endpoints,eventlog,explorer,fileio,gateway,gctuner,keyfile,proofbuilder,relayer,telemetry}/**"
             - "!**/relayertest/**"
