@@ -34,3 +34,19 @@ committed after it.
 | 0.3.0 retries `obsolete_version` forever. | An announcement gets `unauthorized`. |
 | IDs of a genesis have no proof. | They give a final error. |
 | Governance cannot lower the ID quota alone: at most 41 GB of log a day. | Not changed. New accounts grow twice as fast at the limit, in memory, and the minimum fee prices both. |
+
+## Cost for transfers without an ID
+
+Commit 1a10dd4 alternated with release 0.3.0 on an idle 32-core machine: 7+7 validators, a million accounts, and 40,000 batched transfers/s for 24 s in each direction.
+
+| | 0.3.0 | Version 4 |
+|---|---|---|
+| A source validator's CPU per transfer, mean of both ledgers | 39.8, 35.3 and 34.2 µs | 34.8, 35.3 and 33.7 µs |
+| p99 of the slower direction | 14.86, 14.53 and 14.40 s | 14.43, 14.47 and 14.35 s |
+
+The difference is within the spread. It includes every other change of that commit, such as the compressed balance trie.
+
+## What was not deleted
+
+The plan was to delete the command line's seccomp filter with the announcements. It does not serve `payout` alone: it keeps a crash of `transfer` or `send` without an ID, as a
+container's first process, from exiting with the code that permits signing again. Each way to remove it either reopens that double payment or refuses such commands in containers, so it stays.
