@@ -82,12 +82,13 @@ func (c *paymentCluster) payOnce(identifiers ...string) {
 // requireRefusals checks that node alone reports every used ID with its height, and refuses to pay it again.
 func (c *paymentCluster) requireRefusals(node *testNode) {
 	c.t.Helper()
-	c.requireRefusalsAt(node, c.nodes[1].getHeight()+1)
+	waitForHeight(c.nodes[1].getHeight()+1, node)
+	c.requireRefusalsAtTip(node)
 }
 
-func (c *paymentCluster) requireRefusalsAt(node *testNode, minHeight uint64) {
+// requireRefusalsAtTip needs no new block. It retries until node has caught up and answers.
+func (c *paymentCluster) requireRefusalsAtTip(node *testNode) {
 	c.t.Helper()
-	waitForHeight(minHeight, node)
 	service := proofrelayv1connect.NewLedgerServiceClient(http.DefaultClient, "http://"+node.config.APIAddress)
 	sender := c.sender.Address()
 	findUse := func(identifier string) *proofrelayv1.PaymentUse {
@@ -222,17 +223,21 @@ func TestUsedPaymentIDIsRefusedAfterASnapshotOfATrustedHeader(t *testing.T) {
 		return uint64(source.getMetric("proofrelay_store_earliest_height")) > c.useHeights["first of a segment"]
 	}, waitTimeout, pollInterval)
 	stopNodes(wiped...)
+	// The source stops answering once its peers' confirmations have expired, and a start can take longer than that.
+	trustedHeader := catchup.NewHeaderID(source.getLatestHeader())
 	for _, node := range wiped {
 		node.wipeData()
 	}
 	startNodes(wiped[1:]...)
 	waitForLog(wiped[1], "no quorum of the 3 configured peers")
 
-	wiped[0].options.TrustedHeader = catchup.NewHeaderID(source.getLatestHeader())
+	wiped[0].options.TrustedHeader = trustedHeader
 	startNodes(wiped[0])
 	for _, node := range wiped {
 		waitForLog(node, "restored snapshot")
-		c.requireRefusalsAt(node, source.getHeight())
+		// The ledger stays halted, because no wiped validator may sign. Such a validator answers, but does not report itself ready.
+		require.Eventually(t, func() bool { return node.getHeight() >= source.getHeight() }, waitTimeout, pollInterval)
+		c.requireRefusalsAtTip(node)
 	}
 }
 
