@@ -13,3 +13,21 @@ Independent testers and developers (models) noted these from reading, or from on
 | Command line | `status` of a missing file reports an invalid ID. |
 | Relayer | With one current, one lagging and one dead gateway, `relayer --once` had not ended after 30 s, once. Each gateway lists the light client's roots at its own height, so [no two agree](one-validator-hides-fork-from-relayer-once.md). |
 | Sequences | By reading, both SDKs may take a sequence proof that is older than a rejection as proof that the sequence is unused. Beside a Byzantine validator, 46 of 2,388 waits gave `not_included` 30 to 91 s late. |
+
+## Leads from protocol version 4
+
+Independent testers and reviewers (models) reported these. None is known to lose funds, and none has a test yet.
+
+| Lead | Evidence |
+|---|---|
+| A cancel or a speed-up loses to a payment that was accepted a second earlier, because block order decides. It should win once blocks are ordered by fee. | Seen 6 of 6 times |
+| The pool looks a payment ID up on disk before it verifies the signature, so unsigned submissions cause reads without a penalty. | By reading |
+| Replacements count toward the pool's capacity although only one pays. In a backlog, pooled losers with ascending fees can all become replacements. | By reading |
+| With four validators, one below its disk reserve and one Byzantine report refuse all payments. | By reading |
+| Incoming transfers still consume the disk reserve. No real file system was filled in a test. | By reading |
+| A gateway reports the disk reserve only as "the validators are overloaded". | Seen |
+| `--id Order-8` and then `--id order-8` are two payments, but the reverse order is one, because the command line also looks up a payout row's spelling. | Seen; documented |
+| While the destination hangs, a repeated `transfer --id` takes 20 s. | Seen |
+| Behind a declined transfer on an ordered channel, `status` shows the transfer's own timeout, and the explorer the earlier, conditional one. | Seen |
+| Repeating a paid ID with the denom `UUSD` is a conflict in TypeScript. The command line normalizes the case. | Seen |
+| An account sequence takes 464 bytes of every validator's memory forever, for two minimum fees. | [Measured](chosen-keys.md) |
