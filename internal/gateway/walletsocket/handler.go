@@ -10,12 +10,10 @@ import (
 	"net"
 	"net/http"
 	"net/url"
-	"slices"
 
 	"github.com/gobwas/ws"
 	"golang.org/x/sync/semaphore"
 
-	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/internal/apiserver"
 	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
 	"github.com/proofrelay/proofrelay/internal/apiserver/caller"
@@ -23,7 +21,6 @@ import (
 	"github.com/proofrelay/proofrelay/internal/gateway/capacity"
 	"github.com/proofrelay/proofrelay/internal/gateway/mirror"
 	"github.com/proofrelay/proofrelay/internal/gateway/service"
-	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // Pattern is the route of a Handler.
@@ -94,16 +91,6 @@ func (h *Handler) admitWallet(request *http.Request) error {
 	return h.Capacity.CheckSaturation()
 }
 
-func checkQuery(query url.Values) error {
-	if tips := query.Get("tips"); !slices.Contains([]string{"", "proofs", "claims"}, tips) {
-		return protocol.Rejectf(protocol.CodeInvalidField, "tips", tips, "expected proofs or claims")
-	}
-	if encoding := query.Get("encoding"); encoding != "" && encoding != "json" {
-		return protocol.Rejectf(protocol.CodeInvalidField, "encoding", encoding, "expected json, or no value for protobuf")
-	}
-	return nil
-}
-
 func (h *Handler) openSocket(writer http.ResponseWriter, request *http.Request, query url.Values) {
 	connection, buffers, err := http.NewResponseController(writer).Hijack()
 	if err != nil {
@@ -111,20 +98,13 @@ func (h *Handler) openSocket(writer http.ResponseWriter, request *http.Request, 
 	}
 	ctx := admission.DetachContext(request.Context(), h.lifetime)
 	closeConnection := func() { h.Server.Admission.CloseHijacked(ctx) }
-	s := &socket{
-		Handler:  h,
-		ctx:      ctx,
-		usesJSON: query.Get("encoding") == "json",
-		outbox:   newOutbox(connection, closeConnection),
-		watches:  map[uint32]*service.Watch{},
-	}
+	s := newSocket(ctx, h, newOutbox(connection, closeConnection), query)
 
 	// The response to the upgrade and the first tips share one write.
 	buffers.Writer.Reset(s.outbox)
 	_, _, _, err = ws.UpgradeHTTP(request, hijackedWriter{ResponseWriter: writer, connection: connection, buffers: buffers})
-	if tips := query.Get("tips"); err == nil && tips != "" {
-		response, err := s.getTips(&proofrelayv1.GetTipsRequest{OmitProofs: tips == "claims", UpgradeLedgerId: query.Get("upgrade")})
-		s.sendResult(0, response, err)
+	if err == nil {
+		s.answerQuery(query)
 	}
 	s.outbox.writeQueued()
 	// RFC 6455 forbids a client to send before it has that response.

@@ -53,11 +53,12 @@ func (o *outbox) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// sendFrame queues one frame, or drops it after a Close frame. lease may be nil.
-func (o *outbox) sendFrame(opCode ws.OpCode, payload []byte, lease *capacity.Lease) {
+// sendFrame sends the concatenation of parts as one frame, or drops it after a Close frame. It never blocks, and retains
+// no part. It releases lease, which may be nil, once the frame is written.
+func (o *outbox) sendFrame(opCode ws.OpCode, lease *capacity.Lease, parts ...[]byte) {
 	o.appendOutput(func(queued *bytes.Buffer) {
 		if !o.isClosed {
-			_ = ws.WriteFrame(queued, ws.NewFrame(opCode, true, payload)) // A bytes.Buffer does not fail.
+			_ = ws.WriteFrame(queued, ws.NewFrame(opCode, true, bytes.Join(parts, nil))) // A bytes.Buffer does not fail.
 			o.isClosed = opCode == ws.OpClose
 		}
 		if lease != nil {
@@ -79,15 +80,6 @@ func (o *outbox) appendOutput(write func(queued *bytes.Buffer)) {
 		o.hasWriter = true
 		go o.writeQueued()
 	}
-}
-
-// claimWriter reports whether no writer is running. The caller is then the writer, and must run writeQueued.
-func (o *outbox) claimWriter() bool {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	wasIdle := !o.hasWriter
-	o.hasWriter = true
-	return wasIdle
 }
 
 // writeQueued writes until nothing is queued. After a failure, which closes the connection, each write fails at once.

@@ -14,8 +14,8 @@ func TestOutboxJoinsMessagesAndClosesAClientThatDoesNotRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		clientSide, serverSide := net.Pipe()
 		o := newOutbox(serverSide, func() { _ = serverSide.Close() })
-		o.sendFrame(ws.OpText, []byte("a"), nil)
-		o.sendFrame(ws.OpText, []byte("b"), nil)
+		o.sendFrame(ws.OpText, nil, []byte("a"))
+		o.sendFrame(ws.OpText, nil, []byte("b"))
 		go o.writeQueued()
 		buffer := make([]byte, 100)
 		byteCount, err := clientSide.Read(buffer)
@@ -24,7 +24,7 @@ func TestOutboxJoinsMessagesAndClosesAClientThatDoesNotRead(t *testing.T) {
 
 		startTime := time.Now()
 		for range 10 {
-			o.sendFrame(ws.OpBinary, make([]byte, maxUnwrittenBytes), nil)
+			o.sendFrame(ws.OpBinary, nil, make([]byte, maxUnwrittenBytes))
 		}
 		require.Zero(t, time.Since(startTime), "a push must not wait for its client")
 		o.waitForQueue(maxUnwrittenBytes)

@@ -66,9 +66,6 @@ func (s *socket) answerTips(requestID uint32, query *proofrelayv1.GetTipsRequest
 		return
 	}
 	response, err := s.getTips(query)
-	if s.outbox.claimWriter() {
-		defer s.outbox.writeQueued()
-	}
 	s.sendResult(requestID, response, err)
 }
 
