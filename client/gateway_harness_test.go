@@ -32,7 +32,10 @@ type gatewayNetwork struct {
 }
 
 func startGatewayNetwork(t testing.TB, edits ...func(*devnet.Options)) *gatewayNetwork {
-	addGateways := func(options *devnet.Options) { options.GatewayCount = 4 }
+	addGateways := func(options *devnet.Options) {
+		options.GatewayCount = 4
+		options.OmitGatewayKeys = true
+	}
 	n := &gatewayNetwork{Network: devnettest.Start(t, append(edits, addGateways)...)}
 	n.key = n.LoadAccount(t, "alice")
 	var err error

@@ -317,7 +317,7 @@ func (l *layout) addGateways() error {
 
 func (l *layout) addOperatorKey(gateway *Process) (err error) {
 	operatorCount := l.options.countGatewayOperators()
-	if !l.options.HasGatewayKeys || !trust.CanRelayQuorum(operatorCount, operatorCount) {
+	if l.options.OmitGatewayKeys || !trust.CanRelayQuorum(operatorCount, operatorCount) {
 		return nil
 	}
 	gateway.Arguments = append(gateway.Arguments, "--operator-key", filepath.Join(gateway.Name, keyFileNames[RoleGateway]))

@@ -25,16 +25,16 @@ func createDevnet(t *testing.T, edit func(options *Options)) *Devnet {
 	return devnet
 }
 
-func TestGatewayKeysAreOffByDefault(t *testing.T) {
+func TestGatewayKeysAreOnByDefault(t *testing.T) {
 	readNetworkFile := func(devnet *Devnet) string {
 		contents, err := os.ReadFile(devnet.NetworkPath())
 		require.NoError(t, err)
 		return string(contents)
 	}
-	require.NotContains(t, readNetworkFile(createDevnet(t, func(options *Options) { options.GatewayCount = 2 })), "gateway_keys")
-	require.Contains(t, readNetworkFile(createDevnet(t, func(options *Options) {
+	require.Contains(t, readNetworkFile(createDevnet(t, func(options *Options) { options.GatewayCount = 2 })), "gateway_keys")
+	require.NotContains(t, readNetworkFile(createDevnet(t, func(options *Options) {
 		options.GatewayCount = 2
-		options.HasGatewayKeys = true
+		options.OmitGatewayKeys = true
 	})), "gateway_keys")
 }
 

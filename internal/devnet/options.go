@@ -59,9 +59,9 @@ type Options struct {
 	GatewayCount int
 	// GatewayOperatorCount operators get the gateways round-robin. Zero selects one operator per gateway.
 	GatewayOperatorCount int
-	// HasGatewayKeys lets wallets use one connection (journal/single-connection.md). It is off by default, because operator
-	// keys are optional in a network.toml. Set it to run gateways that confirm the validator set through each other.
-	HasGatewayKeys bool
+	// OmitGatewayKeys creates no operator keys, so that each wallet connects to a quorum of operators itself. It is for
+	// comparisons, and for programs older than release 0.3.0, which refuse a network file with keys.
+	OmitGatewayKeys bool
 	// GatewayHosts are assigned to the gateways round-robin. Empty means this machine.
 	GatewayHosts []string
 	// RelayersUseGateways lists the gateways in each relayer's network.toml too.

@@ -214,14 +214,14 @@ func (d *Devnet) checkUpgradeRelayed(ctx context.Context, host *client.Ledger) (
 }
 
 // AddGateways gives a devnet without gateways count of them on free ports. Like UpgradeFiles, it completes
-// the work of an interrupted call.
+// the work of an interrupted call. They get no operator keys, which need the network ID that such a devnet still lacks.
 func (d *Devnet) AddGateways(ctx context.Context, count int) error {
 	if count > 0 && len(d.ListProcesses(RoleGateway)) == 0 {
 		basePort, err := d.reserveUnusedPorts(ctx, portsPerGateway*count)
 		if err != nil {
 			return err
 		}
-		additions := &layout{options: Options{GatewayCount: count}, devnet: d, nextPort: basePort}
+		additions := &layout{options: Options{GatewayCount: count, OmitGatewayKeys: true}, devnet: d, nextPort: basePort}
 		if err := errors.Join(additions.addGateways(), d.Save()); err != nil {
 			return err
 		}

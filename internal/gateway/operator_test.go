@@ -20,7 +20,6 @@ import (
 func TestOnlyANewlyAcceptedTransactionIsForwarded(t *testing.T) {
 	d := &gatewayDevnet{Network: devnettest.Start(t, func(options *devnet.Options) {
 		options.GatewayCount = 2
-		options.HasGatewayKeys = true
 	})}
 	ctx := newTestContext(t)
 	var err error

@@ -57,7 +57,7 @@ func newCluster(drawn *plan, directory string) *cluster {
 	options := devnet.NewOptions(filepath.Join(directory, "devnet"))
 	options.GenesisTime = c.recorder.genesisTime
 	options.DeriveKey = c.plan.deriveKey
-	options.HasGatewayKeys = drawn.upgradeOffset == 0
+	options.OmitGatewayKeys = drawn.upgradeOffset > 0
 	if drawn.upgradeOffset > 0 {
 		options.GenesisVersion = protocol.Version2
 	}

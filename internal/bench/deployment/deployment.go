@@ -69,7 +69,7 @@ func buildLayout(definition *scenario.Scenario) devnet.Options {
 	layout.RelayersUseGateways = definition.Gateways > 0 && !definition.RelayersUseValidators
 	layout.HasRelayListeners = true
 	layout.GatewayOperatorCount = definition.GatewayOperators
-	layout.HasGatewayKeys = !definition.OmitGatewayKeys
+	layout.OmitGatewayKeys = definition.OmitGatewayKeys
 	if len(definition.Activations) > 0 {
 		layout.GenesisVersion = protocol.Version3
 	}

@@ -129,8 +129,10 @@ func (o *Operator) Run(ctx context.Context, listTips func() []*proofrelayv1.Ledg
 			}
 		}
 	})
-	for batch := o.queue.waitForBatch(ctx); batch != nil; batch = o.queue.waitForBatch(ctx) {
-		tasks.Go(func() { o.forwardBatch(ctx, batch, listTips) })
+	for ctx.Err() == nil {
+		for _, batch := range o.queue.waitForBatches(ctx) {
+			tasks.Go(func() { o.forwardBatch(ctx, batch, listTips) })
+		}
 	}
 }
 
@@ -159,6 +161,7 @@ func (o *Operator) ForwardSubmission(clientAddress netip.Addr, submission *proof
 }
 
 func (o *Operator) forwardBatch(ctx context.Context, forwarded *batch, listTips func() []*proofrelayv1.LedgerTip) {
+	defer o.queue.releaseBatch(forwarded)
 	tree := protocol.NewMerkleTree(hashSubmissions(forwarded.submissions))
 	confirmations := o.collectConfirmations(ctx, forwarded.submissions, tree.Root(), listTips)
 	if confirmations == nil {

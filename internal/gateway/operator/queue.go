@@ -11,13 +11,15 @@ import (
 	"github.com/proofrelay/proofrelay/internal/trust"
 )
 
-// At most one batch starts per batchDelay, and each ends within batchTimeout, so batches hold at most 100 MiB.
 const (
 	// batchDelay gathers the transactions that one answer of a validator accepts.
 	batchDelay = 10 * time.Millisecond
 	// MaxBatchLength is the most submissions in one ConfirmSubmissions request.
-	MaxBatchLength       = 256
-	maxClientSubmissions = 16
+	MaxBatchLength = 256
+	// maxPendingSubmissions bounds those that wait for a batch or for its confirmations, and so their memory to 64 MiB.
+	maxPendingSubmissions = 1 << 16
+	// maxClientSubmissions is one client's share of them.
+	maxClientSubmissions = 1 << 10
 	maxTransactionBytes  = 1024
 	// MaxRequestBytes fits a full batch with its ledger IDs and challenges.
 	MaxRequestBytes = MaxBatchLength * (maxTransactionBytes + 128)
@@ -26,23 +28,29 @@ const (
 // ReceiptFunc passes a receipt to its wallet.
 type ReceiptFunc func(*proofrelayv1.SubmissionReceipt)
 
-// batch has one callback for each submission.
+// batch has one callback and one client for each submission.
 type batch struct {
-	submissions  []*proofrelayv1.ForwardedSubmission
-	callbacks    []ReceiptFunc
-	clientCounts map[netip.Addr]int
+	submissions []*proofrelayv1.ForwardedSubmission
+	callbacks   []ReceiptFunc
+	clients     []netip.Addr
 }
 
-// queue gathers submissions into batches, for one consumer.
+// queue gathers submissions into batches, for one consumer. A burst fills several batches, which leave together.
 type queue struct {
-	// opened gets a value when open becomes non-nil. The consumer takes it before it resets open.
+	// opened gets a value when open becomes non-empty. The consumer takes it before it resets open.
 	opened chan struct{}
 
 	mutex sync.Mutex
-	open  *batch
+	// Only the last batch of open has room.
+	open []*batch
+	// pendingCount and clientCounts count submissions from addSubmission until releaseBatch.
+	pendingCount int
+	clientCounts map[netip.Addr]int
 }
 
-func newQueue() queue { return queue{opened: make(chan struct{}, 1)} }
+func newQueue() queue {
+	return queue{opened: make(chan struct{}, 1), clientCounts: make(map[netip.Addr]int)}
+}
 
 // IsForwardable reports whether the sizes of submission are valid.
 func IsForwardable(submission *proofrelayv1.ForwardedSubmission) bool {
@@ -56,21 +64,26 @@ func (q *queue) addSubmission(clientAddress netip.Addr, submission *proofrelayv1
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.open == nil {
-		q.open = &batch{clientCounts: make(map[netip.Addr]int)}
-		q.opened <- struct{}{}
-	}
-	if len(q.open.submissions) == MaxBatchLength || q.open.clientCounts[clientAddress] == maxClientSubmissions {
+	if q.pendingCount == maxPendingSubmissions || q.clientCounts[clientAddress] == maxClientSubmissions {
 		return false
 	}
-	q.open.clientCounts[clientAddress]++
-	q.open.submissions = append(q.open.submissions, submission)
-	q.open.callbacks = append(q.open.callbacks, deliver)
+	q.pendingCount++
+	q.clientCounts[clientAddress]++
+	if len(q.open) == 0 {
+		q.opened <- struct{}{}
+	}
+	if len(q.open) == 0 || len(q.open[len(q.open)-1].submissions) == MaxBatchLength {
+		q.open = append(q.open, new(batch))
+	}
+	last := q.open[len(q.open)-1]
+	last.submissions = append(last.submissions, submission)
+	last.callbacks = append(last.callbacks, deliver)
+	last.clients = append(last.clients, clientAddress)
 	return true
 }
 
-// waitForBatch returns a batch batchDelay after its first submission, or nil once ctx ends.
-func (q *queue) waitForBatch(ctx context.Context) *batch {
+// waitForBatches returns the open batches batchDelay after their first submission, or nil once ctx ends.
+func (q *queue) waitForBatches(ctx context.Context) []*batch {
 	select {
 	case <-q.opened:
 	case <-ctx.Done():
@@ -83,4 +96,16 @@ func (q *queue) waitForBatch(ctx context.Context) *batch {
 	closed := q.open
 	q.open = nil
 	return closed
+}
+
+// releaseBatch frees the capacity that finished occupies.
+func (q *queue) releaseBatch(finished *batch) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.pendingCount -= len(finished.clients)
+	for _, address := range finished.clients {
+		if q.clientCounts[address]--; q.clientCounts[address] == 0 {
+			delete(q.clientCounts, address)
+		}
+	}
 }

@@ -10,20 +10,24 @@ import (
 	"github.com/proofrelay/proofrelay/internal/trust"
 )
 
-func TestQueueLimitsEachClientAndEachBatch(t *testing.T) {
+func TestQueueSplitsABurstAndLimitsEachClient(t *testing.T) {
 	q := newQueue()
 	countAccepted := func(clientIndex, transactionBytes int) (count int) {
 		submission := &proofrelayv1.ForwardedSubmission{Transaction: make([]byte, transactionBytes), Challenge: make([]byte, trust.ChallengeSize)}
-		for count <= MaxBatchLength && q.addSubmission(netip.AddrFrom4([4]byte{127, 0, 0, byte(clientIndex)}), submission, nil) {
+		for count <= maxClientSubmissions && q.addSubmission(netip.AddrFrom4([4]byte{127, 0, 0, byte(clientIndex)}), submission, nil) {
 			count++
 		}
 		return count
 	}
 	require.Zero(t, countAccepted(0, maxTransactionBytes+1))
-	for clientIndex := range MaxBatchLength / maxClientSubmissions {
+	for clientIndex := range maxPendingSubmissions / maxClientSubmissions {
 		require.Equal(t, maxClientSubmissions, countAccepted(clientIndex, maxTransactionBytes))
 	}
 	require.Zero(t, countAccepted(200, 1))
-	require.Len(t, q.waitForBatch(t.Context()).submissions, MaxBatchLength)
-	require.Equal(t, maxClientSubmissions, countAccepted(0, 1))
+	batches := q.waitForBatches(t.Context())
+	require.Len(t, batches, maxPendingSubmissions/MaxBatchLength)
+	require.Len(t, batches[0].submissions, MaxBatchLength)
+	require.Zero(t, countAccepted(0, 1), "a batch counts until it is released")
+	q.releaseBatch(batches[0])
+	require.Equal(t, MaxBatchLength, countAccepted(0, 1))
 }

@@ -30,7 +30,9 @@ type Network struct {
 	GenesisTime time.Time `toml:"genesis_time"`
 	// Gateways has one entry per operator, as in network.toml.
 	Gateways []string `toml:"gateways,omitempty"`
-	Ledgers  []Ledger `toml:"ledgers"`
+	// GatewayKeys lists the operators' keys, as in network.toml.
+	GatewayKeys []client.GatewayKey `toml:"gateway_keys,omitempty"`
+	Ledgers     []Ledger            `toml:"ledgers"`
 }
 
 // Ledger describes one ledger.
@@ -141,6 +143,9 @@ func (n *Network) describeLaunch() (*launch.Network, error) {
 			network.Gateways[index] = append(network.Gateways[index], gateway)
 		}
 	}
+	if err := n.assignOperatorKeys(network.Gateways); err != nil {
+		return nil, err
+	}
 	for ledgerIndex, ledger := range n.Ledgers {
 		entry := launch.Ledger{Genesis: genesis.Ledger{
 			ID: ledger.ID, BlockInterval: ledger.BlockInterval, Denoms: ledger.Denoms, Limits: ledger.Parameters.buildLimits(),
@@ -157,6 +162,21 @@ func (n *Network) describeLaunch() (*launch.Network, error) {
 		network.Ledgers = append(network.Ledgers, entry)
 	}
 	return network, nil
+}
+
+// assignOperatorKeys sets the key of each entry of operators that GatewayKeys names.
+func (n *Network) assignOperatorKeys(operators [][]launch.Server) error {
+	listed := &client.Network{Gateways: n.Gateways, GatewayKeys: n.GatewayKeys}
+	for index, key := range n.GatewayKeys {
+		if listed.FindGatewayOperator(key.URL) < 0 {
+			return fmt.Errorf("gateway_keys[%d].url is %q, expected a URL of gateways", index, baseurl.Redact(key.URL))
+		}
+	}
+	operatorIndexes, err := listed.MapOperatorKeys()
+	for key, index := range operatorIndexes {
+		operators[index][0].OperatorKey = key
+	}
+	return err
 }
 
 func (v Validator) describeLaunch(name string) (launch.Validator, error) {

@@ -167,3 +167,21 @@ func TestProcessesOfOneGatewayOperatorShareAnEntry(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, [][]string{{"https://a1.example:1", "https://a2.example:1"}, {"https://b.example:1"}}, written.ListGatewayOperators())
 }
+
+func TestOperatorKeysReachTheNetworkFile(t *testing.T) {
+	network := buildTestNetwork(t)
+	network.Gateways = []string{"https://a.example:1", "https://b1.example:1 https://b2.example:1"}
+	key := protocol.GeneratePrivateKey().PublicKey()
+	network.GatewayKeys = []client.GatewayKey{{URL: "https://b2.example:1", PublicKey: key}}
+	directory := filepath.Join(t.TempDir(), "network")
+	_, err := network.WriteFiles(directory)
+	require.NoError(t, err)
+	written, err := client.LoadNetwork(filepath.Join(directory, "network.toml"))
+	require.NoError(t, err)
+	require.Equal(t, []client.GatewayKey{{URL: "https://b1.example:1", PublicKey: key}}, written.GatewayKeys)
+
+	network.GatewayKeys = append(network.GatewayKeys, client.GatewayKey{URL: "https://a.example:1", PublicKey: key})
+	require.ErrorContains(t, network.Validate(), "gateway_keys[1] repeats")
+	network.GatewayKeys[1].URL = "https://c.example:1"
+	require.ErrorContains(t, network.Validate(), "expected a URL of gateways")
+}
