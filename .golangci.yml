@@ -60,7 +60,7 @@ linters:
             - { pkg: os, desc: the core has no disk }
         below-sdk:
           files:
-            - "**/internal/{alloctest,blocktime,bootclock,cometconvert,decimal,editdistance,genesis,hashindex,parallel,poll,statement,trust}/**"
+            - "**/internal/{alloctest,blocktime,bootclock,cometconvert,decimal,editdistance,genesis,hashindex,parallel,poll,statement,trust,waitrule}/**"
             - "!**/internal/genesis/{launch,networkfile,spec}/**"
             - "**/internal/{apiserver,batchverify,endpoints,eventlog,fileio,gctuner,keyfile,proofbuilder,telemetry,validator}/**"
             - "!$test"
@@ -72,7 +72,7 @@ linters:
         outside-validator:
           files:
             - "**/{client,payout}/**"
-            - "**/internal/{alloctest,blocktime,bootclock,cometconvert,decimal,editdistance,genesis,hashindex,migrate,parallel,poll,statement,trust}/**"
+            - "**/internal/{alloctest,blocktime,bootclock,cometconvert,decimal,editdistance,genesis,hashindex,migrate,parallel,poll,statement,trust,waitrule}/**"
             - "!**/internal/genesis/{launch,spec}/**"
             - "**/internal/{apiserver,audit,batchverify,endpoints,eventlog,explorer,fileio,gateway,gctuner,keyfile,proofbuilder,relayer,telemetry}/**"
             - "!**/relayertest/**"

@@ -102,8 +102,12 @@ type GetTipsRequest struct {
 	OmitProofs bool `protobuf:"varint,1,opt,name=omit_proofs,json=omitProofs,proto3" json:"omit_proofs,omitempty"`
 	// Asks for upgrade and upgrade_proof in the tip of this ledger, for a client that is about to sign with a payment ID.
 	UpgradeLedgerId string `protobuf:"bytes,2,opt,name=upgrade_ledger_id,json=upgradeLedgerId,proto3" json:"upgrade_ledger_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If set, the tip of the other ledger has no proofs, as with omit_proofs.
+	ProofLedgerId string `protobuf:"bytes,3,opt,name=proof_ledger_id,json=proofLedgerId,proto3" json:"proof_ledger_id,omitempty"`
+	// 16 fresh random bytes, which ask for a receipt. The answer then waits for the other operators, for at most 2 s.
+	Challenge     []byte `protobuf:"bytes,4,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetTipsRequest) Reset() {
@@ -150,6 +154,20 @@ func (x *GetTipsRequest) GetUpgradeLedgerId() string {
 	return ""
 }
 
+func (x *GetTipsRequest) GetProofLedgerId() string {
+	if x != nil {
+		return x.ProofLedgerId
+	}
+	return ""
+}
+
+func (x *GetTipsRequest) GetChallenge() []byte {
+	if x != nil {
+		return x.Challenge
+	}
+	return nil
+}
+
 type GetTipsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A ledger on which the gateway is not current is omitted.
@@ -157,6 +175,10 @@ type GetTipsResponse struct {
 	// Other operators' latest confirmations of an empty batch, unless omit_proofs is set. They answer no challenge,
 	// so they suffice to sign a transaction, but not to accept a result.
 	Confirmations []*OperatorConfirmation `protobuf:"bytes,2,rep,name=confirmations,proto3" json:"confirmations,omitempty"`
+	// The answer to the request's challenge, if a quorum of operators has given one. It replaces confirmations. Its path
+	// leads from the leaf hash of the challenge to a root over many wallets' challenges. The operators have signed a batch
+	// of one submission, which has that root as its challenge, and neither a ledger nor a transaction.
+	Receipt       *SubmissionReceipt `protobuf:"bytes,3,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -201,6 +223,13 @@ func (x *GetTipsResponse) GetTips() []*LedgerTip {
 func (x *GetTipsResponse) GetConfirmations() []*OperatorConfirmation {
 	if x != nil {
 		return x.Confirmations
+	}
+	return nil
+}
+
+func (x *GetTipsResponse) GetReceipt() *SubmissionReceipt {
+	if x != nil {
+		return x.Receipt
 	}
 	return nil
 }
@@ -367,7 +396,7 @@ func (x *ConfirmSubmissionsRequest) GetSubmissions() []*ForwardedSubmission {
 type ForwardedSubmission struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	LedgerId string                 `protobuf:"bytes,1,opt,name=ledger_id,json=ledgerId,proto3" json:"ledger_id,omitempty"`
-	// At most 1,024 bytes.
+	// At most 1,024 bytes. If it and ledger_id are empty, challenge has 32 bytes, and nothing is submitted.
 	Transaction   []byte `protobuf:"bytes,2,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	Challenge     []byte `protobuf:"bytes,3,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -613,9 +642,13 @@ type WatchTransactionRequest struct {
 	// Gateways ignore this field, which wallets of release 0.3.0 send, also as JSON.
 	MaxHeartbeatIntervalMs uint32 `protobuf:"varint,8,opt,name=max_heartbeat_interval_ms,json=maxHeartbeatIntervalMs,proto3" json:"max_heartbeat_interval_ms,omitempty"`
 	// Goes with transaction: 16 fresh random bytes, which ask for a receipt. A gateway may send none.
-	Challenge     []byte `protobuf:"bytes,10,opt,name=challenge,proto3" json:"challenge,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Challenge []byte `protobuf:"bytes,10,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	// Asks the gateway to explain the wait if the watch is still running after this long. The gateway then sends the
+	// transaction's state, whatever known_state is, unless it has sent it, and a WaitEvidence. It renews the evidence before
+	// that expires. With 0, it answers at once. A known_state of SAVED, with a transaction, thus defers SAVED until then.
+	ExplainAfterMs *uint32 `protobuf:"varint,11,opt,name=explain_after_ms,json=explainAfterMs,proto3,oneof" json:"explain_after_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WatchTransactionRequest) Reset() {
@@ -711,6 +744,13 @@ func (x *WatchTransactionRequest) GetChallenge() []byte {
 	return nil
 }
 
+func (x *WatchTransactionRequest) GetExplainAfterMs() uint32 {
+	if x != nil && x.ExplainAfterMs != nil {
+		return *x.ExplainAfterMs
+	}
+	return 0
+}
+
 type WatchTransactionResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	State TransactionState       `protobuf:"varint,1,opt,name=state,proto3,enum=proofrelay.v1.TransactionState" json:"state,omitempty"`
@@ -729,7 +769,9 @@ type WatchTransactionResponse struct {
 	// suffix of proof. A watch sends SAVED again when the decline happens.
 	DeclineProof []byte `protobuf:"bytes,15,opt,name=decline_proof,json=declineProof,proto3" json:"decline_proof,omitempty"`
 	// The answer to the request's challenge. It comes at most once, in a message without a state.
-	Receipt       *SubmissionReceipt `protobuf:"bytes,14,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Receipt *SubmissionReceipt `protobuf:"bytes,14,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// It comes in a message without a state.
+	Evidence      *WaitEvidence `protobuf:"bytes,16,opt,name=evidence,proto3" json:"evidence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -827,6 +869,107 @@ func (x *WatchTransactionResponse) GetReceipt() *SubmissionReceipt {
 	return nil
 }
 
+func (x *WatchTransactionResponse) GetEvidence() *WaitEvidence {
+	if x != nil {
+		return x.Evidence
+	}
+	return nil
+}
+
+// WaitEvidence shows a wallet that no other gateway has a later state either. It only selects endpoints, and decides no
+// result. It holds until 750 ms after the slot that follows header. If a quorum of operators has signed after that slot
+// that the ledger has no later block, it holds from then for as long as the stall has lasted, but at most for one block
+// interval, plus 750 ms.
+type WaitEvidence struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The gateway's latest header of the ledger that decides the next state. That is the destination while the state is
+	// SAVED, unless the destination has reached the transfer's timeout, and otherwise the source.
+	LedgerId string `protobuf:"bytes,1,opt,name=ledger_id,json=ledgerId,proto3" json:"ledger_id,omitempty"`
+	Header   []byte `protobuf:"bytes,2,opt,name=header,proto3" json:"header,omitempty"`
+	// Other operators' latest confirmations of an empty batch, if the slot after header has begun.
+	Confirmations []*OperatorConfirmation `protobuf:"bytes,3,rep,name=confirmations,proto3" json:"confirmations,omitempty"`
+	// If the destination decides: ICS-23 proofs under the protocol_root of header that the transfer's batch has no receipt,
+	// and of its stream's receive state, which is empty if there is none. They are omitted if the batch has a receipt, if
+	// header is older than the block that saved the transfer, or if the watch has already sent them for header.
+	ReceiptProof      []byte `protobuf:"bytes,4,opt,name=receipt_proof,json=receiptProof,proto3" json:"receipt_proof,omitempty"`
+	ReceiveState      []byte `protobuf:"bytes,5,opt,name=receive_state,json=receiveState,proto3" json:"receive_state,omitempty"`
+	ReceiveStateProof []byte `protobuf:"bytes,6,opt,name=receive_state_proof,json=receiveStateProof,proto3" json:"receive_state_proof,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *WaitEvidence) Reset() {
+	*x = WaitEvidence{}
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaitEvidence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaitEvidence) ProtoMessage() {}
+
+func (x *WaitEvidence) ProtoReflect() protoreflect.Message {
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaitEvidence.ProtoReflect.Descriptor instead.
+func (*WaitEvidence) Descriptor() ([]byte, []int) {
+	return file_proofrelay_v1_gateway_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *WaitEvidence) GetLedgerId() string {
+	if x != nil {
+		return x.LedgerId
+	}
+	return ""
+}
+
+func (x *WaitEvidence) GetHeader() []byte {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *WaitEvidence) GetConfirmations() []*OperatorConfirmation {
+	if x != nil {
+		return x.Confirmations
+	}
+	return nil
+}
+
+func (x *WaitEvidence) GetReceiptProof() []byte {
+	if x != nil {
+		return x.ReceiptProof
+	}
+	return nil
+}
+
+func (x *WaitEvidence) GetReceiveState() []byte {
+	if x != nil {
+		return x.ReceiveState
+	}
+	return nil
+}
+
+func (x *WaitEvidence) GetReceiveStateProof() []byte {
+	if x != nil {
+		return x.ReceiveStateProof
+	}
+	return nil
+}
+
 // NonInclusionStatement is a validator's signed attestation for first_height to last_height.
 type NonInclusionStatement struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -839,7 +982,7 @@ type NonInclusionStatement struct {
 
 func (x *NonInclusionStatement) Reset() {
 	*x = NonInclusionStatement{}
-	mi := &file_proofrelay_v1_gateway_proto_msgTypes[10]
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +994,7 @@ func (x *NonInclusionStatement) String() string {
 func (*NonInclusionStatement) ProtoMessage() {}
 
 func (x *NonInclusionStatement) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_gateway_proto_msgTypes[10]
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +1007,7 @@ func (x *NonInclusionStatement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NonInclusionStatement.ProtoReflect.Descriptor instead.
 func (*NonInclusionStatement) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_gateway_proto_rawDescGZIP(), []int{10}
+	return file_proofrelay_v1_gateway_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *NonInclusionStatement) GetFirstHeight() uint64 {
@@ -903,7 +1046,7 @@ type GetTransferProofRequest struct {
 
 func (x *GetTransferProofRequest) Reset() {
 	*x = GetTransferProofRequest{}
-	mi := &file_proofrelay_v1_gateway_proto_msgTypes[11]
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -915,7 +1058,7 @@ func (x *GetTransferProofRequest) String() string {
 func (*GetTransferProofRequest) ProtoMessage() {}
 
 func (x *GetTransferProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_gateway_proto_msgTypes[11]
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -928,7 +1071,7 @@ func (x *GetTransferProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransferProofRequest.ProtoReflect.Descriptor instead.
 func (*GetTransferProofRequest) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_gateway_proto_rawDescGZIP(), []int{11}
+	return file_proofrelay_v1_gateway_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetTransferProofRequest) GetLedgerId() string {
@@ -972,7 +1115,7 @@ type GetTransferProofResponse struct {
 
 func (x *GetTransferProofResponse) Reset() {
 	*x = GetTransferProofResponse{}
-	mi := &file_proofrelay_v1_gateway_proto_msgTypes[12]
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1127,7 @@ func (x *GetTransferProofResponse) String() string {
 func (*GetTransferProofResponse) ProtoMessage() {}
 
 func (x *GetTransferProofResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_gateway_proto_msgTypes[12]
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1140,7 @@ func (x *GetTransferProofResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransferProofResponse.ProtoReflect.Descriptor instead.
 func (*GetTransferProofResponse) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_gateway_proto_rawDescGZIP(), []int{12}
+	return file_proofrelay_v1_gateway_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetTransferProofResponse) GetLedgerId() string {
@@ -1029,7 +1172,7 @@ type GetCoverageRequest struct {
 
 func (x *GetCoverageRequest) Reset() {
 	*x = GetCoverageRequest{}
-	mi := &file_proofrelay_v1_gateway_proto_msgTypes[13]
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +1184,7 @@ func (x *GetCoverageRequest) String() string {
 func (*GetCoverageRequest) ProtoMessage() {}
 
 func (x *GetCoverageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_gateway_proto_msgTypes[13]
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +1197,7 @@ func (x *GetCoverageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCoverageRequest.ProtoReflect.Descriptor instead.
 func (*GetCoverageRequest) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_gateway_proto_rawDescGZIP(), []int{13}
+	return file_proofrelay_v1_gateway_proto_rawDescGZIP(), []int{14}
 }
 
 type GetCoverageResponse struct {
@@ -1066,7 +1209,7 @@ type GetCoverageResponse struct {
 
 func (x *GetCoverageResponse) Reset() {
 	*x = GetCoverageResponse{}
-	mi := &file_proofrelay_v1_gateway_proto_msgTypes[14]
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1078,7 +1221,7 @@ func (x *GetCoverageResponse) String() string {
 func (*GetCoverageResponse) ProtoMessage() {}
 
 func (x *GetCoverageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_gateway_proto_msgTypes[14]
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1091,7 +1234,7 @@ func (x *GetCoverageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCoverageResponse.ProtoReflect.Descriptor instead.
 func (*GetCoverageResponse) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_gateway_proto_rawDescGZIP(), []int{14}
+	return file_proofrelay_v1_gateway_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetCoverageResponse) GetLedgers() []*LedgerCoverage {
@@ -1115,7 +1258,7 @@ type LedgerCoverage struct {
 
 func (x *LedgerCoverage) Reset() {
 	*x = LedgerCoverage{}
-	mi := &file_proofrelay_v1_gateway_proto_msgTypes[15]
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1270,7 @@ func (x *LedgerCoverage) String() string {
 func (*LedgerCoverage) ProtoMessage() {}
 
 func (x *LedgerCoverage) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_gateway_proto_msgTypes[15]
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1283,7 @@ func (x *LedgerCoverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCoverage.ProtoReflect.Descriptor instead.
 func (*LedgerCoverage) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_gateway_proto_rawDescGZIP(), []int{15}
+	return file_proofrelay_v1_gateway_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LedgerCoverage) GetLedgerId() string {
@@ -1197,7 +1340,7 @@ type GetStatementRequest struct {
 
 func (x *GetStatementRequest) Reset() {
 	*x = GetStatementRequest{}
-	mi := &file_proofrelay_v1_gateway_proto_msgTypes[16]
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1209,7 +1352,7 @@ func (x *GetStatementRequest) String() string {
 func (*GetStatementRequest) ProtoMessage() {}
 
 func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_gateway_proto_msgTypes[16]
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1222,7 +1365,7 @@ func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementRequest.ProtoReflect.Descriptor instead.
 func (*GetStatementRequest) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_gateway_proto_rawDescGZIP(), []int{16}
+	return file_proofrelay_v1_gateway_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetStatementRequest) GetAddress() string {
@@ -1314,7 +1457,7 @@ type GetStatementResponse struct {
 
 func (x *GetStatementResponse) Reset() {
 	*x = GetStatementResponse{}
-	mi := &file_proofrelay_v1_gateway_proto_msgTypes[17]
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +1469,7 @@ func (x *GetStatementResponse) String() string {
 func (*GetStatementResponse) ProtoMessage() {}
 
 func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_gateway_proto_msgTypes[17]
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +1482,7 @@ func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementResponse.ProtoReflect.Descriptor instead.
 func (*GetStatementResponse) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_gateway_proto_rawDescGZIP(), []int{17}
+	return file_proofrelay_v1_gateway_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetStatementResponse) GetRows() []*StatementRow {
@@ -1406,7 +1549,7 @@ type StatementRow struct {
 
 func (x *StatementRow) Reset() {
 	*x = StatementRow{}
-	mi := &file_proofrelay_v1_gateway_proto_msgTypes[18]
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1418,7 +1561,7 @@ func (x *StatementRow) String() string {
 func (*StatementRow) ProtoMessage() {}
 
 func (x *StatementRow) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_gateway_proto_msgTypes[18]
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1431,7 +1574,7 @@ func (x *StatementRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementRow.ProtoReflect.Descriptor instead.
 func (*StatementRow) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_gateway_proto_rawDescGZIP(), []int{18}
+	return file_proofrelay_v1_gateway_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StatementRow) GetHeight() uint64 {
@@ -1515,14 +1658,17 @@ var File_proofrelay_v1_gateway_proto protoreflect.FileDescriptor
 
 const file_proofrelay_v1_gateway_proto_rawDesc = "" +
 	"\n" +
-	"\x1bproofrelay/v1/gateway.proto\x12\rproofrelay.v1\x1a\x1aproofrelay/v1/ledger.proto\"]\n" +
+	"\x1bproofrelay/v1/gateway.proto\x12\rproofrelay.v1\x1a\x1aproofrelay/v1/ledger.proto\"\xa3\x01\n" +
 	"\x0eGetTipsRequest\x12\x1f\n" +
 	"\vomit_proofs\x18\x01 \x01(\bR\n" +
 	"omitProofs\x12*\n" +
-	"\x11upgrade_ledger_id\x18\x02 \x01(\tR\x0fupgradeLedgerId\"\x8a\x01\n" +
+	"\x11upgrade_ledger_id\x18\x02 \x01(\tR\x0fupgradeLedgerId\x12&\n" +
+	"\x0fproof_ledger_id\x18\x03 \x01(\tR\rproofLedgerId\x12\x1c\n" +
+	"\tchallenge\x18\x04 \x01(\fR\tchallenge\"\xc6\x01\n" +
 	"\x0fGetTipsResponse\x12,\n" +
 	"\x04tips\x18\x01 \x03(\v2\x18.proofrelay.v1.LedgerTipR\x04tips\x12I\n" +
-	"\rconfirmations\x18\x02 \x03(\v2#.proofrelay.v1.OperatorConfirmationR\rconfirmations\"\xc1\x02\n" +
+	"\rconfirmations\x18\x02 \x03(\v2#.proofrelay.v1.OperatorConfirmationR\rconfirmations\x12:\n" +
+	"\areceipt\x18\x03 \x01(\v2 .proofrelay.v1.SubmissionReceiptR\areceipt\"\xc1\x02\n" +
 	"\tLedgerTip\x12\x1b\n" +
 	"\tledger_id\x18\x01 \x01(\tR\bledgerId\x12\x16\n" +
 	"\x06header\x18\x02 \x01(\fR\x06header\x12\x1e\n" +
@@ -1551,7 +1697,7 @@ const file_proofrelay_v1_gateway_proto_rawDesc = "" +
 	"\tsignature\x18\x04 \x01(\fR\tsignature\"r\n" +
 	"\x11SubmissionReceipt\x12I\n" +
 	"\rconfirmations\x18\x01 \x03(\v2#.proofrelay.v1.OperatorConfirmationR\rconfirmations\x12\x12\n" +
-	"\x04path\x18\x02 \x01(\fR\x04path\"\xa7\x03\n" +
+	"\x04path\x18\x02 \x01(\fR\x04path\"\xeb\x03\n" +
 	"\x17WatchTransactionRequest\x12\x1b\n" +
 	"\tledger_id\x18\x01 \x01(\tR\bledgerId\x12 \n" +
 	"\vtransaction\x18\x02 \x01(\fR\vtransaction\x12\x0e\n" +
@@ -1563,8 +1709,10 @@ const file_proofrelay_v1_gateway_proto_rawDesc = "" +
 	"knownState\x129\n" +
 	"\x19max_heartbeat_interval_ms\x18\b \x01(\rR\x16maxHeartbeatIntervalMs\x12\x1c\n" +
 	"\tchallenge\x18\n" +
-	" \x01(\fR\tchallengeJ\x04\b\t\x10\n" +
-	"R\twaited_ms\"\xcf\x03\n" +
+	" \x01(\fR\tchallenge\x12-\n" +
+	"\x10explain_after_ms\x18\v \x01(\rH\x00R\x0eexplainAfterMs\x88\x01\x01B\x13\n" +
+	"\x11_explain_after_msJ\x04\b\t\x10\n" +
+	"R\twaited_ms\"\x88\x04\n" +
 	"\x18WatchTransactionResponse\x125\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1f.proofrelay.v1.TransactionStateR\x05state\x12\x14\n" +
 	"\x05proof\x18\x02 \x01(\fR\x05proof\x126\n" +
@@ -1576,7 +1724,15 @@ const file_proofrelay_v1_gateway_proto_rawDesc = "" +
 	"\rsource_height\x18\x06 \x01(\x04R\fsourceHeight\x12-\n" +
 	"\x12destination_height\x18\a \x01(\x04R\x11destinationHeight\x12#\n" +
 	"\rdecline_proof\x18\x0f \x01(\fR\fdeclineProof\x12:\n" +
-	"\areceipt\x18\x0e \x01(\v2 .proofrelay.v1.SubmissionReceiptR\areceiptJ\x04\b\b\x10\tR\x15heartbeat_interval_ms\"\x96\x01\n" +
+	"\areceipt\x18\x0e \x01(\v2 .proofrelay.v1.SubmissionReceiptR\areceipt\x127\n" +
+	"\bevidence\x18\x10 \x01(\v2\x1b.proofrelay.v1.WaitEvidenceR\bevidenceJ\x04\b\b\x10\tR\x15heartbeat_interval_ms\"\x88\x02\n" +
+	"\fWaitEvidence\x12\x1b\n" +
+	"\tledger_id\x18\x01 \x01(\tR\bledgerId\x12\x16\n" +
+	"\x06header\x18\x02 \x01(\fR\x06header\x12I\n" +
+	"\rconfirmations\x18\x03 \x03(\v2#.proofrelay.v1.OperatorConfirmationR\rconfirmations\x12#\n" +
+	"\rreceipt_proof\x18\x04 \x01(\fR\freceiptProof\x12#\n" +
+	"\rreceive_state\x18\x05 \x01(\fR\freceiveState\x12.\n" +
+	"\x13receive_state_proof\x18\x06 \x01(\fR\x11receiveStateProof\"\x96\x01\n" +
 	"\x15NonInclusionStatement\x12!\n" +
 	"\ffirst_height\x18\x01 \x01(\x04R\vfirstHeight\x12\x1f\n" +
 	"\vlast_height\x18\x02 \x01(\x04R\n" +
@@ -1669,7 +1825,7 @@ func file_proofrelay_v1_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_proofrelay_v1_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_proofrelay_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_proofrelay_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_proofrelay_v1_gateway_proto_goTypes = []any{
 	(TransactionState)(0),              // 0: proofrelay.v1.TransactionState
 	(*GetTipsRequest)(nil),             // 1: proofrelay.v1.GetTipsRequest
@@ -1682,55 +1838,59 @@ var file_proofrelay_v1_gateway_proto_goTypes = []any{
 	(*SubmissionReceipt)(nil),          // 8: proofrelay.v1.SubmissionReceipt
 	(*WatchTransactionRequest)(nil),    // 9: proofrelay.v1.WatchTransactionRequest
 	(*WatchTransactionResponse)(nil),   // 10: proofrelay.v1.WatchTransactionResponse
-	(*NonInclusionStatement)(nil),      // 11: proofrelay.v1.NonInclusionStatement
-	(*GetTransferProofRequest)(nil),    // 12: proofrelay.v1.GetTransferProofRequest
-	(*GetTransferProofResponse)(nil),   // 13: proofrelay.v1.GetTransferProofResponse
-	(*GetCoverageRequest)(nil),         // 14: proofrelay.v1.GetCoverageRequest
-	(*GetCoverageResponse)(nil),        // 15: proofrelay.v1.GetCoverageResponse
-	(*LedgerCoverage)(nil),             // 16: proofrelay.v1.LedgerCoverage
-	(*GetStatementRequest)(nil),        // 17: proofrelay.v1.GetStatementRequest
-	(*GetStatementResponse)(nil),       // 18: proofrelay.v1.GetStatementResponse
-	(*StatementRow)(nil),               // 19: proofrelay.v1.StatementRow
-	(*Rejection)(nil),                  // 20: proofrelay.v1.Rejection
-	(*NonInclusion)(nil),               // 21: proofrelay.v1.NonInclusion
-	(*HeightRange)(nil),                // 22: proofrelay.v1.HeightRange
+	(*WaitEvidence)(nil),               // 11: proofrelay.v1.WaitEvidence
+	(*NonInclusionStatement)(nil),      // 12: proofrelay.v1.NonInclusionStatement
+	(*GetTransferProofRequest)(nil),    // 13: proofrelay.v1.GetTransferProofRequest
+	(*GetTransferProofResponse)(nil),   // 14: proofrelay.v1.GetTransferProofResponse
+	(*GetCoverageRequest)(nil),         // 15: proofrelay.v1.GetCoverageRequest
+	(*GetCoverageResponse)(nil),        // 16: proofrelay.v1.GetCoverageResponse
+	(*LedgerCoverage)(nil),             // 17: proofrelay.v1.LedgerCoverage
+	(*GetStatementRequest)(nil),        // 18: proofrelay.v1.GetStatementRequest
+	(*GetStatementResponse)(nil),       // 19: proofrelay.v1.GetStatementResponse
+	(*StatementRow)(nil),               // 20: proofrelay.v1.StatementRow
+	(*Rejection)(nil),                  // 21: proofrelay.v1.Rejection
+	(*NonInclusion)(nil),               // 22: proofrelay.v1.NonInclusion
+	(*HeightRange)(nil),                // 23: proofrelay.v1.HeightRange
 }
 var file_proofrelay_v1_gateway_proto_depIdxs = []int32{
 	3,  // 0: proofrelay.v1.GetTipsResponse.tips:type_name -> proofrelay.v1.LedgerTip
 	7,  // 1: proofrelay.v1.GetTipsResponse.confirmations:type_name -> proofrelay.v1.OperatorConfirmation
-	5,  // 2: proofrelay.v1.ConfirmSubmissionsRequest.submissions:type_name -> proofrelay.v1.ForwardedSubmission
-	7,  // 3: proofrelay.v1.ConfirmSubmissionsResponse.confirmation:type_name -> proofrelay.v1.OperatorConfirmation
-	3,  // 4: proofrelay.v1.OperatorConfirmation.tips:type_name -> proofrelay.v1.LedgerTip
-	7,  // 5: proofrelay.v1.SubmissionReceipt.confirmations:type_name -> proofrelay.v1.OperatorConfirmation
-	0,  // 6: proofrelay.v1.WatchTransactionRequest.until:type_name -> proofrelay.v1.TransactionState
-	0,  // 7: proofrelay.v1.WatchTransactionRequest.known_state:type_name -> proofrelay.v1.TransactionState
-	0,  // 8: proofrelay.v1.WatchTransactionResponse.state:type_name -> proofrelay.v1.TransactionState
-	20, // 9: proofrelay.v1.WatchTransactionResponse.rejection:type_name -> proofrelay.v1.Rejection
-	11, // 10: proofrelay.v1.WatchTransactionResponse.statements:type_name -> proofrelay.v1.NonInclusionStatement
-	8,  // 11: proofrelay.v1.WatchTransactionResponse.receipt:type_name -> proofrelay.v1.SubmissionReceipt
-	21, // 12: proofrelay.v1.NonInclusionStatement.signature:type_name -> proofrelay.v1.NonInclusion
-	10, // 13: proofrelay.v1.GetTransferProofResponse.status:type_name -> proofrelay.v1.WatchTransactionResponse
-	16, // 14: proofrelay.v1.GetTransferProofResponse.coverage:type_name -> proofrelay.v1.LedgerCoverage
-	16, // 15: proofrelay.v1.GetCoverageResponse.ledgers:type_name -> proofrelay.v1.LedgerCoverage
-	22, // 16: proofrelay.v1.LedgerCoverage.ranges:type_name -> proofrelay.v1.HeightRange
-	19, // 17: proofrelay.v1.GetStatementResponse.rows:type_name -> proofrelay.v1.StatementRow
-	1,  // 18: proofrelay.v1.GatewayService.GetTips:input_type -> proofrelay.v1.GetTipsRequest
-	9,  // 19: proofrelay.v1.GatewayService.WatchTransaction:input_type -> proofrelay.v1.WatchTransactionRequest
-	12, // 20: proofrelay.v1.GatewayService.GetTransferProof:input_type -> proofrelay.v1.GetTransferProofRequest
-	17, // 21: proofrelay.v1.GatewayService.GetStatement:input_type -> proofrelay.v1.GetStatementRequest
-	14, // 22: proofrelay.v1.GatewayService.GetCoverage:input_type -> proofrelay.v1.GetCoverageRequest
-	4,  // 23: proofrelay.v1.GatewayService.ConfirmSubmissions:input_type -> proofrelay.v1.ConfirmSubmissionsRequest
-	2,  // 24: proofrelay.v1.GatewayService.GetTips:output_type -> proofrelay.v1.GetTipsResponse
-	10, // 25: proofrelay.v1.GatewayService.WatchTransaction:output_type -> proofrelay.v1.WatchTransactionResponse
-	13, // 26: proofrelay.v1.GatewayService.GetTransferProof:output_type -> proofrelay.v1.GetTransferProofResponse
-	18, // 27: proofrelay.v1.GatewayService.GetStatement:output_type -> proofrelay.v1.GetStatementResponse
-	15, // 28: proofrelay.v1.GatewayService.GetCoverage:output_type -> proofrelay.v1.GetCoverageResponse
-	6,  // 29: proofrelay.v1.GatewayService.ConfirmSubmissions:output_type -> proofrelay.v1.ConfirmSubmissionsResponse
-	24, // [24:30] is the sub-list for method output_type
-	18, // [18:24] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	8,  // 2: proofrelay.v1.GetTipsResponse.receipt:type_name -> proofrelay.v1.SubmissionReceipt
+	5,  // 3: proofrelay.v1.ConfirmSubmissionsRequest.submissions:type_name -> proofrelay.v1.ForwardedSubmission
+	7,  // 4: proofrelay.v1.ConfirmSubmissionsResponse.confirmation:type_name -> proofrelay.v1.OperatorConfirmation
+	3,  // 5: proofrelay.v1.OperatorConfirmation.tips:type_name -> proofrelay.v1.LedgerTip
+	7,  // 6: proofrelay.v1.SubmissionReceipt.confirmations:type_name -> proofrelay.v1.OperatorConfirmation
+	0,  // 7: proofrelay.v1.WatchTransactionRequest.until:type_name -> proofrelay.v1.TransactionState
+	0,  // 8: proofrelay.v1.WatchTransactionRequest.known_state:type_name -> proofrelay.v1.TransactionState
+	0,  // 9: proofrelay.v1.WatchTransactionResponse.state:type_name -> proofrelay.v1.TransactionState
+	21, // 10: proofrelay.v1.WatchTransactionResponse.rejection:type_name -> proofrelay.v1.Rejection
+	12, // 11: proofrelay.v1.WatchTransactionResponse.statements:type_name -> proofrelay.v1.NonInclusionStatement
+	8,  // 12: proofrelay.v1.WatchTransactionResponse.receipt:type_name -> proofrelay.v1.SubmissionReceipt
+	11, // 13: proofrelay.v1.WatchTransactionResponse.evidence:type_name -> proofrelay.v1.WaitEvidence
+	7,  // 14: proofrelay.v1.WaitEvidence.confirmations:type_name -> proofrelay.v1.OperatorConfirmation
+	22, // 15: proofrelay.v1.NonInclusionStatement.signature:type_name -> proofrelay.v1.NonInclusion
+	10, // 16: proofrelay.v1.GetTransferProofResponse.status:type_name -> proofrelay.v1.WatchTransactionResponse
+	17, // 17: proofrelay.v1.GetTransferProofResponse.coverage:type_name -> proofrelay.v1.LedgerCoverage
+	17, // 18: proofrelay.v1.GetCoverageResponse.ledgers:type_name -> proofrelay.v1.LedgerCoverage
+	23, // 19: proofrelay.v1.LedgerCoverage.ranges:type_name -> proofrelay.v1.HeightRange
+	20, // 20: proofrelay.v1.GetStatementResponse.rows:type_name -> proofrelay.v1.StatementRow
+	1,  // 21: proofrelay.v1.GatewayService.GetTips:input_type -> proofrelay.v1.GetTipsRequest
+	9,  // 22: proofrelay.v1.GatewayService.WatchTransaction:input_type -> proofrelay.v1.WatchTransactionRequest
+	13, // 23: proofrelay.v1.GatewayService.GetTransferProof:input_type -> proofrelay.v1.GetTransferProofRequest
+	18, // 24: proofrelay.v1.GatewayService.GetStatement:input_type -> proofrelay.v1.GetStatementRequest
+	15, // 25: proofrelay.v1.GatewayService.GetCoverage:input_type -> proofrelay.v1.GetCoverageRequest
+	4,  // 26: proofrelay.v1.GatewayService.ConfirmSubmissions:input_type -> proofrelay.v1.ConfirmSubmissionsRequest
+	2,  // 27: proofrelay.v1.GatewayService.GetTips:output_type -> proofrelay.v1.GetTipsResponse
+	10, // 28: proofrelay.v1.GatewayService.WatchTransaction:output_type -> proofrelay.v1.WatchTransactionResponse
+	14, // 29: proofrelay.v1.GatewayService.GetTransferProof:output_type -> proofrelay.v1.GetTransferProofResponse
+	19, // 30: proofrelay.v1.GatewayService.GetStatement:output_type -> proofrelay.v1.GetStatementResponse
+	16, // 31: proofrelay.v1.GatewayService.GetCoverage:output_type -> proofrelay.v1.GetCoverageResponse
+	6,  // 32: proofrelay.v1.GatewayService.ConfirmSubmissions:output_type -> proofrelay.v1.ConfirmSubmissionsResponse
+	27, // [27:33] is the sub-list for method output_type
+	21, // [21:27] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_proofrelay_v1_gateway_proto_init() }
@@ -1739,14 +1899,15 @@ func file_proofrelay_v1_gateway_proto_init() {
 		return
 	}
 	file_proofrelay_v1_ledger_proto_init()
-	file_proofrelay_v1_gateway_proto_msgTypes[16].OneofWrappers = []any{}
+	file_proofrelay_v1_gateway_proto_msgTypes[8].OneofWrappers = []any{}
+	file_proofrelay_v1_gateway_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proofrelay_v1_gateway_proto_rawDesc), len(file_proofrelay_v1_gateway_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -266,7 +266,12 @@ type WalletResponse struct {
 	//	*WalletResponse_Update
 	//	*WalletResponse_SubmitResult
 	//	*WalletResponse_Balances
-	Response      isWalletResponse_Response `protobuf_oneof:"response"`
+	Response isWalletResponse_Response `protobuf_oneof:"response"`
+	// With headers=slots, the wallet keeps 8 header slots for the connection. It first stores these headers, also if it
+	// has cancelled the request. A header in the response may then be one byte, the index of its slot. That applies to
+	// LedgerTip.header, GetBalancesResponse.header, WaitEvidence.header, and `header` and `outcome_header` inside
+	// WatchTransactionResponse.proof.
+	Headers       []*HeaderSlot `protobuf:"bytes,8,rep,name=headers,proto3" json:"headers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -367,6 +372,13 @@ func (x *WalletResponse) GetBalances() *GetBalancesResponse {
 	return nil
 }
 
+func (x *WalletResponse) GetHeaders() []*HeaderSlot {
+	if x != nil {
+		return x.Headers
+	}
+	return nil
+}
+
 type isWalletResponse_Response interface {
 	isWalletResponse_Response()
 }
@@ -401,6 +413,60 @@ func (*WalletResponse_SubmitResult) isWalletResponse_Response() {}
 
 func (*WalletResponse_Balances) isWalletResponse_Response() {}
 
+// HeaderSlot replaces the content of one slot.
+type HeaderSlot struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Below 8.
+	Index         uint32 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Header        []byte `protobuf:"bytes,2,opt,name=header,proto3" json:"header,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeaderSlot) Reset() {
+	*x = HeaderSlot{}
+	mi := &file_proofrelay_v1_wallet_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeaderSlot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeaderSlot) ProtoMessage() {}
+
+func (x *HeaderSlot) ProtoReflect() protoreflect.Message {
+	mi := &file_proofrelay_v1_wallet_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeaderSlot.ProtoReflect.Descriptor instead.
+func (*HeaderSlot) Descriptor() ([]byte, []int) {
+	return file_proofrelay_v1_wallet_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *HeaderSlot) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *HeaderSlot) GetHeader() []byte {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
 // WalletError ends one request, as the same error would end the Connect call. The socket stays open.
 type WalletError struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -415,7 +481,7 @@ type WalletError struct {
 
 func (x *WalletError) Reset() {
 	*x = WalletError{}
-	mi := &file_proofrelay_v1_wallet_proto_msgTypes[4]
+	mi := &file_proofrelay_v1_wallet_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -427,7 +493,7 @@ func (x *WalletError) String() string {
 func (*WalletError) ProtoMessage() {}
 
 func (x *WalletError) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_wallet_proto_msgTypes[4]
+	mi := &file_proofrelay_v1_wallet_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -440,7 +506,7 @@ func (x *WalletError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WalletError.ProtoReflect.Descriptor instead.
 func (*WalletError) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_wallet_proto_rawDescGZIP(), []int{4}
+	return file_proofrelay_v1_wallet_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *WalletError) GetCode() string {
@@ -481,7 +547,7 @@ const file_proofrelay_v1_wallet_proto_rawDesc = "" +
 	"\vCancelWatch\"R\n" +
 	"\x11SubmitTransaction\x12\x1b\n" +
 	"\tledger_id\x18\x01 \x01(\tR\bledgerId\x12 \n" +
-	"\vtransaction\x18\x02 \x01(\fR\vtransaction\"\x89\x03\n" +
+	"\vtransaction\x18\x02 \x01(\fR\vtransaction\"\xbe\x03\n" +
 	"\x0eWalletResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\rR\trequestId\x12\x19\n" +
@@ -490,9 +556,14 @@ const file_proofrelay_v1_wallet_proto_rawDesc = "" +
 	"\x04tips\x18\x04 \x01(\v2\x1e.proofrelay.v1.GetTipsResponseH\x00R\x04tips\x12A\n" +
 	"\x06update\x18\x05 \x01(\v2'.proofrelay.v1.WatchTransactionResponseH\x00R\x06update\x12B\n" +
 	"\rsubmit_result\x18\x06 \x01(\v2\x1b.proofrelay.v1.SubmitResultH\x00R\fsubmitResult\x12@\n" +
-	"\bbalances\x18\a \x01(\v2\".proofrelay.v1.GetBalancesResponseH\x00R\bbalancesB\n" +
+	"\bbalances\x18\a \x01(\v2\".proofrelay.v1.GetBalancesResponseH\x00R\bbalances\x123\n" +
+	"\aheaders\x18\b \x03(\v2\x19.proofrelay.v1.HeaderSlotR\aheadersB\n" +
 	"\n" +
-	"\bresponse\"a\n" +
+	"\bresponse\":\n" +
+	"\n" +
+	"HeaderSlot\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12\x16\n" +
+	"\x06header\x18\x02 \x01(\fR\x06header\"a\n" +
 	"\vWalletError\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -510,37 +581,39 @@ func file_proofrelay_v1_wallet_proto_rawDescGZIP() []byte {
 	return file_proofrelay_v1_wallet_proto_rawDescData
 }
 
-var file_proofrelay_v1_wallet_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_proofrelay_v1_wallet_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_proofrelay_v1_wallet_proto_goTypes = []any{
 	(*WalletRequest)(nil),            // 0: proofrelay.v1.WalletRequest
 	(*CancelWatch)(nil),              // 1: proofrelay.v1.CancelWatch
 	(*SubmitTransaction)(nil),        // 2: proofrelay.v1.SubmitTransaction
 	(*WalletResponse)(nil),           // 3: proofrelay.v1.WalletResponse
-	(*WalletError)(nil),              // 4: proofrelay.v1.WalletError
-	(*GetTipsRequest)(nil),           // 5: proofrelay.v1.GetTipsRequest
-	(*WatchTransactionRequest)(nil),  // 6: proofrelay.v1.WatchTransactionRequest
-	(*GetBalancesRequest)(nil),       // 7: proofrelay.v1.GetBalancesRequest
-	(*GetTipsResponse)(nil),          // 8: proofrelay.v1.GetTipsResponse
-	(*WatchTransactionResponse)(nil), // 9: proofrelay.v1.WatchTransactionResponse
-	(*SubmitResult)(nil),             // 10: proofrelay.v1.SubmitResult
-	(*GetBalancesResponse)(nil),      // 11: proofrelay.v1.GetBalancesResponse
+	(*HeaderSlot)(nil),               // 4: proofrelay.v1.HeaderSlot
+	(*WalletError)(nil),              // 5: proofrelay.v1.WalletError
+	(*GetTipsRequest)(nil),           // 6: proofrelay.v1.GetTipsRequest
+	(*WatchTransactionRequest)(nil),  // 7: proofrelay.v1.WatchTransactionRequest
+	(*GetBalancesRequest)(nil),       // 8: proofrelay.v1.GetBalancesRequest
+	(*GetTipsResponse)(nil),          // 9: proofrelay.v1.GetTipsResponse
+	(*WatchTransactionResponse)(nil), // 10: proofrelay.v1.WatchTransactionResponse
+	(*SubmitResult)(nil),             // 11: proofrelay.v1.SubmitResult
+	(*GetBalancesResponse)(nil),      // 12: proofrelay.v1.GetBalancesResponse
 }
 var file_proofrelay_v1_wallet_proto_depIdxs = []int32{
-	5,  // 0: proofrelay.v1.WalletRequest.get_tips:type_name -> proofrelay.v1.GetTipsRequest
-	6,  // 1: proofrelay.v1.WalletRequest.watch:type_name -> proofrelay.v1.WatchTransactionRequest
+	6,  // 0: proofrelay.v1.WalletRequest.get_tips:type_name -> proofrelay.v1.GetTipsRequest
+	7,  // 1: proofrelay.v1.WalletRequest.watch:type_name -> proofrelay.v1.WatchTransactionRequest
 	1,  // 2: proofrelay.v1.WalletRequest.cancel:type_name -> proofrelay.v1.CancelWatch
 	2,  // 3: proofrelay.v1.WalletRequest.submit:type_name -> proofrelay.v1.SubmitTransaction
-	7,  // 4: proofrelay.v1.WalletRequest.get_balances:type_name -> proofrelay.v1.GetBalancesRequest
-	4,  // 5: proofrelay.v1.WalletResponse.error:type_name -> proofrelay.v1.WalletError
-	8,  // 6: proofrelay.v1.WalletResponse.tips:type_name -> proofrelay.v1.GetTipsResponse
-	9,  // 7: proofrelay.v1.WalletResponse.update:type_name -> proofrelay.v1.WatchTransactionResponse
-	10, // 8: proofrelay.v1.WalletResponse.submit_result:type_name -> proofrelay.v1.SubmitResult
-	11, // 9: proofrelay.v1.WalletResponse.balances:type_name -> proofrelay.v1.GetBalancesResponse
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	8,  // 4: proofrelay.v1.WalletRequest.get_balances:type_name -> proofrelay.v1.GetBalancesRequest
+	5,  // 5: proofrelay.v1.WalletResponse.error:type_name -> proofrelay.v1.WalletError
+	9,  // 6: proofrelay.v1.WalletResponse.tips:type_name -> proofrelay.v1.GetTipsResponse
+	10, // 7: proofrelay.v1.WalletResponse.update:type_name -> proofrelay.v1.WatchTransactionResponse
+	11, // 8: proofrelay.v1.WalletResponse.submit_result:type_name -> proofrelay.v1.SubmitResult
+	12, // 9: proofrelay.v1.WalletResponse.balances:type_name -> proofrelay.v1.GetBalancesResponse
+	4,  // 10: proofrelay.v1.WalletResponse.headers:type_name -> proofrelay.v1.HeaderSlot
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_proofrelay_v1_wallet_proto_init() }
@@ -570,7 +643,7 @@ func file_proofrelay_v1_wallet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proofrelay_v1_wallet_proto_rawDesc), len(file_proofrelay_v1_wallet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
