@@ -85,7 +85,10 @@ func RunHost(ctx context.Context, options HostOptions) (err error) {
 	if index := slices.IndexFunc(planned, func(fault scenario.Fault) bool { return fault.Action.AffectsLinks() }); index >= 0 {
 		return fmt.Errorf("faults[%d].action is %q, which only `run` applies; on several hosts, block the real network", index, planned[index].Action)
 	}
-	injector := newInjector(network, processes, planned)
+	injector, err := newInjector(network, processes, planned)
+	if err != nil {
+		return err
+	}
 	network.ExitWithParent = true
 	defer func() { err = errors.Join(err, network.Down()) }()
 	if err := network.StartHost(options.Host); err != nil {

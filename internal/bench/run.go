@@ -71,8 +71,8 @@ func runDevnet(ctx context.Context, plan *Plan, layout deployment.Options) (resu
 	if err != nil {
 		return nil, err
 	}
-	injector := newInjector(network, network.Processes, plan.Scenario.Faults)
-	if err := deployment.ReserveCores(network.Processes, plan.Scenario.GatewayCores); err != nil {
+	injector, err := newInjector(network, network.Processes, plan.Scenario.Faults)
+	if err = errors.Join(err, deployment.ReserveCores(network.Processes, plan.Scenario.GatewayCores)); err != nil {
 		return nil, err
 	}
 	slog.Info("starting the devnet", "directory", network.Directory, "processes", len(network.Processes), "base_port", layout.BasePort, "seed", plan.Seed)

@@ -18,8 +18,11 @@ import (
 const activationTimeout = 5 * time.Minute
 
 // newInjector returns an injector of the given faults into processes, which belong to network.
-func newInjector(network *devnet.Devnet, processes []*devnet.Process, planned []scenario.Fault) *faults.Injector {
-	injector := faults.NewInjector(planned, processes)
+func newInjector(network *devnet.Devnet, processes []*devnet.Process, planned []scenario.Fault) (*faults.Injector, error) {
+	injector, err := faults.NewInjector(planned, processes)
+	if err != nil {
+		return nil, err
+	}
 	var manifestMutex sync.Mutex
 	injector.Upgrade = func(process *devnet.Process) error {
 		manifestMutex.Lock()
@@ -28,7 +31,7 @@ func newInjector(network *devnet.Devnet, processes []*devnet.Process, planned []
 		// After a reboot, the previous binary must not open data that the current one has migrated.
 		return network.Save()
 	}
-	return injector
+	return injector, nil
 }
 
 // activateLatestVersion upgrades each ledger by governance at its offset in the scenario's activation_s.

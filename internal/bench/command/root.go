@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/proofrelay/proofrelay/internal/bench/customer"
+	"github.com/proofrelay/proofrelay/internal/bench/slowdisk"
 	"github.com/proofrelay/proofrelay/internal/bench/wallet"
 	"github.com/proofrelay/proofrelay/internal/cli"
 	"github.com/proofrelay/proofrelay/internal/devnet"
@@ -34,6 +35,10 @@ var errRunFailed = errors.New("the run failed")
 
 // Run executes the command line in arguments and returns the exit code.
 func Run(arguments []string) int {
+	if err := slowdisk.Install(); err != nil {
+		fmt.Fprintln(os.Stderr, "error:", err)
+		return exitNoReport
+	}
 	// The harness starts validators, gateways and honest relayers as copies of itself, so that it needs no
 	// second binary. They run the product's own commands.
 	productRoles := []devnet.Role{devnet.RoleValidator, devnet.RoleRelayer, devnet.RoleGateway}

@@ -43,7 +43,7 @@ func assignPreviousBinary(network *devnet.Devnet, options Options) error {
 	}
 	path, err := filepath.Abs(options.PreviousBinary)
 	for _, process := range network.Processes {
-		isUpgradedGateway := process.Group == "" && options.Scenario.IsUpgraded(process)
+		isUpgradedGateway := process.Group == "" && options.Scenario.IsTargeted(process, scenario.ActionUpgrade)
 		if process.Role == devnet.RoleValidator || process.Group == devnet.HonestGroup || isUpgradedGateway {
 			process.Executable = path
 		}

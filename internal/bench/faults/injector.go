@@ -1,7 +1,7 @@
 // Package faults applies a scenario's faults to the processes of one machine, on schedule.
 //
 // Faults may overlap on one process. It is then stopped while any kill, wipe or rollback is active,
-// and otherwise paused while any pause is active.
+// and otherwise paused while any pause is active. The delays of its slow disks add up.
 package faults
 
 import (
@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/proofrelay/proofrelay/internal/bench/scenario"
+	"github.com/proofrelay/proofrelay/internal/bench/slowdisk"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/internal/poll"
 )
@@ -33,13 +34,19 @@ type Injector struct {
 	processes []*controlledProcess
 }
 
-// NewInjector returns an injector of faults into processes. It only logs partitions and cuts, which package link applies.
-func NewInjector(faults []scenario.Fault, processes []*devnet.Process) *Injector {
+// NewInjector returns an injector of faults into processes, and precedes their start. It only logs partitions and cuts,
+// which package link applies.
+func NewInjector(faults []scenario.Fault, processes []*devnet.Process) (*Injector, error) {
 	injector := &Injector{faults: faults}
 	for _, process := range processes {
 		injector.processes = append(injector.processes, &controlledProcess{Process: process})
+		if (&scenario.Scenario{Faults: faults}).IsTargeted(process, scenario.ActionSlowDisk) {
+			if err := slowdisk.Prepare(process); err != nil {
+				return nil, err
+			}
+		}
 	}
-	return injector
+	return injector, nil
 }
 
 // GetLeadTime returns how long before the start of the load Run must be called, which is positive
@@ -107,6 +114,9 @@ func (i *Injector) planFault(faultIndex int, process *controlledProcess) []step 
 		return []step{kill}
 	case fault.Action == scenario.ActionPause:
 		return []step{{begin, func() error { return process.addPauses(1) }}, {end, func() error { return process.addPauses(-1) }}}
+	case fault.Action == scenario.ActionSlowDisk:
+		delay := time.Duration(fault.SyncDelay * float64(time.Millisecond))
+		return []step{{begin, func() error { return process.addSyncDelay(delay) }}, {end, func() error { return process.addSyncDelay(-delay) }}}
 	case fault.Action == scenario.ActionWipe:
 		return []step{kill, {begin, process.wipeData}, restart}
 	case fault.Action == scenario.ActionUpgrade:

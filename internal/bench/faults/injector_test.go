@@ -23,7 +23,8 @@ func startProcess(t *testing.T, faults ...scenario.Fault) (*Injector, *devnet.Pr
 	require.NoError(t, os.MkdirAll(process.DataDirectory(), 0o700))
 	require.NoError(t, process.Start())
 	t.Cleanup(func() { require.NoError(t, process.Kill()) })
-	injector := NewInjector(faults, []*devnet.Process{process})
+	injector, err := NewInjector(faults, []*devnet.Process{process})
+	require.NoError(t, err)
 	var plans [][]step
 	for faultIndex := range faults {
 		plans = append(plans, injector.planFault(faultIndex, injector.processes[0]))

@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/proofrelay/proofrelay/internal/bench/slowdisk"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 )
 
@@ -25,6 +26,7 @@ type controlledProcess struct {
 	mutex sync.Mutex
 	// outageCount and pauseCount are the numbers of active faults that stop and that pause it.
 	outageCount, pauseCount int
+	syncDelay               time.Duration
 	unexpectedExit          error
 }
 
@@ -68,6 +70,13 @@ func (p *controlledProcess) addPauses(count int) error {
 	defer p.mutex.Unlock()
 	p.pauseCount += count
 	return p.setSuspended(p.pauseCount > 0)
+}
+
+func (p *controlledProcess) addSyncDelay(delay time.Duration) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.syncDelay += delay
+	return slowdisk.SetDelay(p.Process, p.syncDelay)
 }
 
 // setSuspended does nothing to a process that is not running.

@@ -180,6 +180,8 @@ const (
 	ActionCut Action = "cut"
 	// ActionUpgrade restarts a process of the previous release on the current binary.
 	ActionUpgrade Action = "upgrade"
+	// ActionSlowDisk delays each synced write by Fault.SyncDelay.
+	ActionSlowDisk Action = "slow_disk"
 )
 
 // AffectsLinks reports whether a applies to the network and not to a process.
@@ -194,6 +196,8 @@ type Fault struct {
 	Peers    Target  `json:"peers"`
 	// Permanent leaves the targets of ActionKill stopped for the rest of the run.
 	Permanent bool `json:"permanent"`
+	// SyncDelay is the delay of ActionSlowDisk, in milliseconds.
+	SyncDelay float64 `json:"sync_delay_ms"`
 }
 
 // Bound is [min, max]. A nil element is no bound.
@@ -266,9 +270,9 @@ func (s *Scenario) HasAction(action Action) bool {
 	return false
 }
 
-// IsUpgraded reports whether a fault upgrades process.
-func (s *Scenario) IsUpgraded(process *devnet.Process) bool {
-	return slices.ContainsFunc(s.Faults, func(fault Fault) bool { return fault.Action == ActionUpgrade && fault.Target.Matches(process) })
+// IsTargeted reports whether a fault applies action to process.
+func (s *Scenario) IsTargeted(process *devnet.Process, action Action) bool {
+	return slices.ContainsFunc(s.Faults, func(fault Fault) bool { return fault.Action == action && fault.Target.Matches(process) })
 }
 
 // ExpandCounts returns one behavior per process, sorted, so that every host numbers the processes alike.

@@ -70,6 +70,8 @@ func TestInvalidScenarioNamesTheCause(t *testing.T) {
 		buildPhase(`"timeout_s": [5, 4]`):                              "load[0].timeout_s[1] is 4",
 		buildPhase(`"ordered_fraction": 1.5`):                          "load[0].ordered_fraction is 1.5",
 		buildPhase(`"sender": 10`):                                     "load[0].sender is 10",
+		buildFault(`"action": "slow_disk"`):                            "faults[0].sync_delay_ms is 0",
+		buildFault(`"sync_delay_ms": 5`):                               `sync_delay_ms requires action "slow_disk"`,
 		buildFault(`"action": "reboot"`):                               `faults[0].action is "reboot"`,
 		buildFault(`"target": "kestrel/3"`):                            `target is "kestrel/3"`,
 		buildFault(`"target": "relayer/replay/*"`):                     "matches no process",

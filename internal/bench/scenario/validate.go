@@ -25,6 +25,7 @@ const (
 	maxOnlineWallets = 10_000_000
 	// maxRoundTrip, in milliseconds, leaves time for a handshake within the 5 s after which a dial fails.
 	maxRoundTrip   = 2000
+	maxSyncDelay   = 600_000
 	maxCustomers   = 32
 	maxPaymentIDs  = 1_000_000_000
 	maxFeeMultiple = 1_000_000
@@ -33,7 +34,7 @@ const (
 )
 
 var (
-	actions = []Action{ActionKill, ActionPause, ActionWipe, ActionRollback, ActionPartition, ActionCut, ActionUpgrade}
+	actions = []Action{ActionKill, ActionPause, ActionWipe, ActionRollback, ActionPartition, ActionCut, ActionUpgrade, ActionSlowDisk}
 	// phaseNamePattern keeps a name usable as one element of a dotted report key.
 	phaseNamePattern = regexp.MustCompile(`^[a-z0-9_]*$`)
 )
@@ -207,6 +208,14 @@ func (s *Scenario) checkFault(prefix string, fault Fault) error {
 		failures = append(failures, s.checkTarget(prefix+"peers", fault.Peers))
 	} else if fault.Peers != (Target{}) {
 		failures = append(failures, fmt.Errorf("%speers requires action %q", prefix, ActionCut))
+	}
+	if fault.Action == ActionSlowDisk {
+		failures = append(failures, checkRange(prefix+"sync_delay_ms", fault.SyncDelay, 0.001, maxSyncDelay))
+		if s.HasAction(ActionUpgrade) {
+			failures = append(failures, fmt.Errorf("%saction %q excludes %q, because the previous binary cannot delay its writes", prefix, ActionSlowDisk, ActionUpgrade))
+		}
+	} else if fault.SyncDelay != 0 {
+		failures = append(failures, fmt.Errorf("%ssync_delay_ms requires action %q", prefix, ActionSlowDisk))
 	}
 	if fault.Permanent && (fault.Action != ActionKill || fault.Duration != 0) {
 		failures = append(failures, fmt.Errorf("%spermanent requires action %q without duration_s", prefix, ActionKill))
