@@ -32,8 +32,8 @@ type Gateway struct {
 	server    *apiserver.Server
 	capacity  *capacity.Limiter
 	pushQueue *watch.Queue
-	// releaseQueue passes the watches that a block releases in bulk on to pushQueue.
-	releaseQueue *watch.Queue
+	// releaseQueue runs the watches that a block releases in bulk.
+	releaseQueue *watch.Pacer
 	watches      watchSet
 }
 
@@ -45,7 +45,7 @@ func NewGateway(ledgers mirror.Pair, server *apiserver.Server, limiter *capacity
 		server:       server,
 		capacity:     limiter,
 		pushQueue:    watch.NewQueue(runtime.GOMAXPROCS(0)),
-		releaseQueue: watch.NewPacedQueue(longerInterval/4, server.Admission.IsPathCongested),
+		releaseQueue: watch.NewPacer(runtime.GOMAXPROCS(0), longerInterval/4, server.Admission.IsPathCongested),
 		watches:      watchSet{members: map[*Watch]struct{}{}},
 	}
 	promauto.With(registerer).NewGaugeFunc(prometheus.GaugeOpts{

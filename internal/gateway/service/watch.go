@@ -87,8 +87,9 @@ func (g *Gateway) NewWatch(ctx context.Context, query *proofrelayv1.WatchTransac
 		tracker:    tracker{ledger: ledger, reference: reference},
 		sentState:  query.GetKnownState(),
 	}
-	w.task = g.pushQueue.NewTask(func() { w.applyStep(w.readIndex) })
-	w.releaseTask = g.releaseQueue.NewTask(w.task.Schedule)
+	refresh := func() { w.applyStep(w.readIndex) }
+	w.task = g.pushQueue.NewTask(refresh)
+	w.releaseTask = g.releaseQueue.NewTask(refresh)
 	return w, nil
 }
 

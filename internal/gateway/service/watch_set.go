@@ -45,6 +45,7 @@ func (s *watchSet) listWatches() []*Watch {
 // Run tells the watches what no block announces, until ctx ends: a lost ledger, a refusal by the validators, or expiry.
 func (g *Gateway) Run(ctx context.Context) {
 	for poll.Sleep(ctx, progressCheckInterval) == nil {
+		g.releaseQueue.SampleCongestion()
 		for _, w := range g.watches.listWatches() {
 			// A gateway that lags because it is saturated keeps its watches, since they would saturate the next one.
 			w.applyStep(func() error { return w.checkProgress(g.capacity.IsSaturated()) })

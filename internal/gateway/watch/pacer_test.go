@@ -9,14 +9,24 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// runPacedBlock schedules taskCount tasks at once, and returns the delay of each in the order of their creation.
+// runPacedBlock schedules taskCount tasks at once, a second after a sign of congestion, and
+// returns the delay of each in the order of their creation.
 // isCongested gets the number of tasks that have run, and the elapsed time.
 func runPacedBlock(t *testing.T, taskCount int, maxDuration time.Duration, isCongested func(runCount int, elapsed time.Duration) bool) []time.Duration {
+	return runBlock(t, time.Second, taskCount, maxDuration, isCongested)
+}
+
+// runBlock is runPacedBlock with a sign of congestion that has congestionAge.
+func runBlock(
+	t *testing.T, congestionAge time.Duration, taskCount int, maxDuration time.Duration, isCongested func(int, time.Duration) bool,
+) []time.Duration {
 	delays := make([]time.Duration, taskCount)
 	synctest.Test(t, func(t *testing.T) {
-		start := time.Now()
+		start := time.Now().Add(congestionAge)
 		runCount := 0
-		queue := NewPacedQueue(maxDuration, func() bool { return isCongested(runCount, time.Since(start)) })
+		queue := NewPacer(1, maxDuration, func() bool { return time.Now().Before(start) || isCongested(runCount, time.Since(start)) })
+		queue.SampleCongestion()
+		time.Sleep(congestionAge)
 		for index := range delays {
 			queue.NewTask(func() {
 				delays[index] = time.Since(start)
@@ -30,6 +40,17 @@ func runPacedBlock(t *testing.T, taskCount int, maxDuration time.Duration, isCon
 	require.True(t, slices.IsSorted(delays), "the oldest task must run first")
 	require.Zero(t, delays[0])
 	return delays
+}
+
+func TestPacerAddsNoDelayWithoutRecentCongestion(t *testing.T) {
+	delays := runBlock(t, congestionMemory+time.Second, 10_000, 3*time.Second, func(int, time.Duration) bool { return false })
+	require.Zero(t, slices.Max(delays))
+}
+
+func TestCongestionInterruptsAnUnpacedRelease(t *testing.T) {
+	delays := runBlock(t, time.Hour, 10_000, 3*time.Second, func(runCount int, _ time.Duration) bool { return runCount >= 1000 })
+	require.Zero(t, delays[999])
+	require.Greater(t, delays[2000], time.Second/2)
 }
 
 func TestPacedQueueFinishesSoonWithoutCongestion(t *testing.T) {

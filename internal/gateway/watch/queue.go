@@ -13,8 +13,9 @@ const tasksPerYield = 64
 
 // Queue runs scheduled tasks in the order of their creation, so the wallet that has waited longest is served first.
 type Queue struct {
-	maxWorkers   int
-	runWorker    func()
+	maxWorkers int
+	// runBurst runs some of the scheduled tasks.
+	runBurst     func()
 	lastSequence atomic.Uint64
 
 	mutex       sync.Mutex
@@ -25,7 +26,7 @@ type Queue struct {
 // NewQueue returns a Queue that runs at most maxWorkers tasks at once. It has no goroutine while it is empty.
 func NewQueue(maxWorkers int) *Queue {
 	q := &Queue{maxWorkers: maxWorkers}
-	q.runWorker = q.runYieldingWorker
+	q.runBurst = func() { q.runTasks(tasksPerYield) }
 	return q
 }
 
@@ -60,11 +61,17 @@ func (t *Task) Schedule() {
 	}
 }
 
-func (q *Queue) runYieldingWorker() {
+func (q *Queue) runWorker() {
 	for q.checkBacklog() > 0 {
-		q.runTasks(tasksPerYield)
+		q.runBurst()
 		runtime.Gosched()
 	}
+}
+
+func (q *Queue) countScheduled() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.scheduled)
 }
 
 // checkBacklog returns the number of scheduled tasks. If that is 0, the calling worker must end.
