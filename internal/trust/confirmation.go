@@ -17,7 +17,7 @@ const (
 	// maxSigningAge covers the interval at which a gateway renews the confirmations of its tips, and clock errors.
 	maxSigningAge = 5 * time.Second
 
-	confirmationDomain = "PRO1"
+	confirmationDomain = "PRO2"
 )
 
 // Confirmation is a gateway operator's signature of a batch of submissions and of its claims about both ledgers.
@@ -57,6 +57,7 @@ func (b BatchIdentity) buildSignedBytes(confirmation *Confirmation) []byte {
 		signed = protocol.AppendUvarint(signed, tip.GetHeight())
 		signed = protocol.AppendUvarint(signed, tip.GetActivationHeight())
 		signed = protocol.AppendBytes(signed, tip.GetNextValidatorsHash())
+		signed = protocol.AppendBytes(signed, tip.GetParametersHash())
 	}
 	return signed
 }

@@ -105,9 +105,12 @@ type GetTipsRequest struct {
 	// If set, the tip of the other ledger has no proofs, as with omit_proofs.
 	ProofLedgerId string `protobuf:"bytes,3,opt,name=proof_ledger_id,json=proofLedgerId,proto3" json:"proof_ledger_id,omitempty"`
 	// 16 fresh random bytes, which ask for a receipt. The answer then waits for the other operators, for at most 2 s.
-	Challenge     []byte `protobuf:"bytes,4,opt,name=challenge,proto3" json:"challenge,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Challenge []byte `protobuf:"bytes,4,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	// Omits header and parameters_proof, but not parameters, if the answer's confirmations have the same
+	// parameters_hash and validator set for each tip. Those suffice to sign a transaction.
+	AcceptConfirmations bool `protobuf:"varint,5,opt,name=accept_confirmations,json=acceptConfirmations,proto3" json:"accept_confirmations,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GetTipsRequest) Reset() {
@@ -166,6 +169,13 @@ func (x *GetTipsRequest) GetChallenge() []byte {
 		return x.Challenge
 	}
 	return nil
+}
+
+func (x *GetTipsRequest) GetAcceptConfirmations() bool {
+	if x != nil {
+		return x.AcceptConfirmations
+	}
+	return false
 }
 
 type GetTipsResponse struct {
@@ -249,10 +259,12 @@ type LedgerTip struct {
 	ActivationHeight   uint64 `protobuf:"varint,7,opt,name=activation_height,json=activationHeight,proto3" json:"activation_height,omitempty"`
 	// The encoded active protocol version with its first height, and their ICS-23 proof under the protocol_root of header.
 	// Both are empty unless they were requested and the gateway has them for that header. GetStateProof has them too.
-	Upgrade       []byte `protobuf:"bytes,8,opt,name=upgrade,proto3" json:"upgrade,omitempty"`
-	UpgradeProof  []byte `protobuf:"bytes,9,opt,name=upgrade_proof,json=upgradeProof,proto3" json:"upgrade_proof,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Upgrade      []byte `protobuf:"bytes,8,opt,name=upgrade,proto3" json:"upgrade,omitempty"`
+	UpgradeProof []byte `protobuf:"bytes,9,opt,name=upgrade_proof,json=upgradeProof,proto3" json:"upgrade_proof,omitempty"`
+	// Only in an OperatorConfirmation: the SHA-256 of the latest parameters that the operator has verified, if it has any.
+	ParametersHash []byte `protobuf:"bytes,11,opt,name=parameters_hash,json=parametersHash,proto3" json:"parameters_hash,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LedgerTip) Reset() {
@@ -344,6 +356,13 @@ func (x *LedgerTip) GetUpgrade() []byte {
 func (x *LedgerTip) GetUpgradeProof() []byte {
 	if x != nil {
 		return x.UpgradeProof
+	}
+	return nil
+}
+
+func (x *LedgerTip) GetParametersHash() []byte {
+	if x != nil {
+		return x.ParametersHash
 	}
 	return nil
 }
@@ -1658,17 +1677,18 @@ var File_proofrelay_v1_gateway_proto protoreflect.FileDescriptor
 
 const file_proofrelay_v1_gateway_proto_rawDesc = "" +
 	"\n" +
-	"\x1bproofrelay/v1/gateway.proto\x12\rproofrelay.v1\x1a\x1aproofrelay/v1/ledger.proto\"\xa3\x01\n" +
+	"\x1bproofrelay/v1/gateway.proto\x12\rproofrelay.v1\x1a\x1aproofrelay/v1/ledger.proto\"\xd6\x01\n" +
 	"\x0eGetTipsRequest\x12\x1f\n" +
 	"\vomit_proofs\x18\x01 \x01(\bR\n" +
 	"omitProofs\x12*\n" +
 	"\x11upgrade_ledger_id\x18\x02 \x01(\tR\x0fupgradeLedgerId\x12&\n" +
 	"\x0fproof_ledger_id\x18\x03 \x01(\tR\rproofLedgerId\x12\x1c\n" +
-	"\tchallenge\x18\x04 \x01(\fR\tchallenge\"\xc6\x01\n" +
+	"\tchallenge\x18\x04 \x01(\fR\tchallenge\x121\n" +
+	"\x14accept_confirmations\x18\x05 \x01(\bR\x13acceptConfirmations\"\xc6\x01\n" +
 	"\x0fGetTipsResponse\x12,\n" +
 	"\x04tips\x18\x01 \x03(\v2\x18.proofrelay.v1.LedgerTipR\x04tips\x12I\n" +
 	"\rconfirmations\x18\x02 \x03(\v2#.proofrelay.v1.OperatorConfirmationR\rconfirmations\x12:\n" +
-	"\areceipt\x18\x03 \x01(\v2 .proofrelay.v1.SubmissionReceiptR\areceipt\"\xc1\x02\n" +
+	"\areceipt\x18\x03 \x01(\v2 .proofrelay.v1.SubmissionReceiptR\areceipt\"\xea\x02\n" +
 	"\tLedgerTip\x12\x1b\n" +
 	"\tledger_id\x18\x01 \x01(\tR\bledgerId\x12\x16\n" +
 	"\x06header\x18\x02 \x01(\fR\x06header\x12\x1e\n" +
@@ -1680,7 +1700,8 @@ const file_proofrelay_v1_gateway_proto_rawDesc = "" +
 	"\x14next_validators_hash\x18\x06 \x01(\fR\x12nextValidatorsHash\x12+\n" +
 	"\x11activation_height\x18\a \x01(\x04R\x10activationHeight\x12\x18\n" +
 	"\aupgrade\x18\b \x01(\fR\aupgrade\x12#\n" +
-	"\rupgrade_proof\x18\t \x01(\fR\fupgradeProof\"a\n" +
+	"\rupgrade_proof\x18\t \x01(\fR\fupgradeProof\x12'\n" +
+	"\x0fparameters_hash\x18\v \x01(\fR\x0eparametersHash\"a\n" +
 	"\x19ConfirmSubmissionsRequest\x12D\n" +
 	"\vsubmissions\x18\x01 \x03(\v2\".proofrelay.v1.ForwardedSubmissionR\vsubmissions\"r\n" +
 	"\x13ForwardedSubmission\x12\x1b\n" +
