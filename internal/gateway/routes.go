@@ -114,7 +114,7 @@ func (r *routes) startOperator(gatewayService *service.Gateway, wallets router) 
 		return
 	}
 	r.options.Registry.MustRegister(gatewayService.Operator.ResultCounts)
-	r.startTask(func(ctx context.Context) { gatewayService.Operator.Run(ctx, gatewayService.ListClaimedTips) })
+	r.startTask(func(ctx context.Context) { gatewayService.Operator.Run(ctx, gatewayService) })
 	handlerOptions := wallets.server.BuildHandlerOptions(operator.MaxRequestBytes, operator.MaxBatchLength)
 	_, handler := proofrelayv1connect.NewGatewayServiceHandler(gatewayService, handlerOptions)
 	wallets.Handle(proofrelayv1connect.GatewayServiceConfirmSubmissionsProcedure, wallets.server.Admission.WrapHandler(operatorClass, handler))

@@ -664,7 +664,8 @@ type WatchTransactionRequest struct {
 	Challenge []byte `protobuf:"bytes,10,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	// Asks the gateway to explain the wait if the watch is still running after this long. The gateway then sends the
 	// transaction's state, whatever known_state is, unless it has sent it, and a WaitEvidence. It renews the evidence before
-	// that expires. With 0, it answers at once. A known_state of SAVED, with a transaction, thus defers SAVED until then.
+	// that expires, but evidence of the source only if it shows a stall. With 0, it answers at once. A known_state of SAVED,
+	// with a transaction, defers SAVED until then, provided that the watch has sent a receipt.
 	ExplainAfterMs *uint32 `protobuf:"varint,11,opt,name=explain_after_ms,json=explainAfterMs,proto3,oneof" json:"explain_after_ms,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -902,14 +903,14 @@ func (x *WatchTransactionResponse) GetEvidence() *WaitEvidence {
 type WaitEvidence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The gateway's latest header of the ledger that decides the next state. That is the destination while the state is
-	// SAVED, unless the destination has reached the transfer's timeout, and otherwise the source.
+	// SAVED, up to and including one evidence at or after the transfer's timeout height, and otherwise the source.
 	LedgerId string `protobuf:"bytes,1,opt,name=ledger_id,json=ledgerId,proto3" json:"ledger_id,omitempty"`
 	Header   []byte `protobuf:"bytes,2,opt,name=header,proto3" json:"header,omitempty"`
 	// Other operators' latest confirmations of an empty batch, if the slot after header has begun.
 	Confirmations []*OperatorConfirmation `protobuf:"bytes,3,rep,name=confirmations,proto3" json:"confirmations,omitempty"`
 	// If the destination decides: ICS-23 proofs under the protocol_root of header that the transfer's batch has no receipt,
 	// and of its stream's receive state, which is empty if there is none. They are omitted if the batch has a receipt, if
-	// header is older than the block that saved the transfer, or if the watch has already sent them for header.
+	// header is before the timeout and older than the block that saved the transfer, or if the watch has sent them for header.
 	ReceiptProof      []byte `protobuf:"bytes,4,opt,name=receipt_proof,json=receiptProof,proto3" json:"receipt_proof,omitempty"`
 	ReceiveState      []byte `protobuf:"bytes,5,opt,name=receive_state,json=receiveState,proto3" json:"receive_state,omitempty"`
 	ReceiveStateProof []byte `protobuf:"bytes,6,opt,name=receive_state_proof,json=receiveStateProof,proto3" json:"receive_state_proof,omitempty"`

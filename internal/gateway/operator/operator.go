@@ -32,8 +32,6 @@ import (
 )
 
 const (
-	// renewalInterval separates the confirmations of the tips. Their requests also keep the connections open.
-	renewalInterval = time.Second
 	// batchTimeout exceeds a wallet's wait, since a late receipt still confirms the validator sets.
 	batchTimeout     = 4 * time.Second
 	maxResponseBytes = 1024
@@ -45,6 +43,16 @@ var errUnusableConfirmation = errors.New("the confirmation has an invalid signat
 type peer struct {
 	operatorIndex int
 	service       proofrelayv1connect.GatewayServiceClient
+}
+
+// Gateway is what an Operator needs of its own process.
+type Gateway interface {
+	// ListClaimedTips returns the tips without proofs.
+	ListClaimedTips() []*proofrelayv1.LedgerTip
+	// ComputeRenewalDelay returns the time until the next confirmations of the tips are needed.
+	ComputeRenewalDelay() time.Duration
+	// AnnounceConfirmations is called after GetTipConfirmations has changed.
+	AnnounceConfirmations()
 }
 
 // Operator is one process's use of its operator's key. It is safe for concurrent use.
@@ -63,6 +71,7 @@ type Operator struct {
 
 	tipConfirmations atomic.Pointer[[]*trust.Confirmation]
 	queue            queue
+	challenges       challengeQueue
 }
 
 // New returns the Operator of key, which network must list. It needs Run.
@@ -89,6 +98,7 @@ func New(network *client.Network, key protocol.PrivateKey) (*Operator, error) {
 		signerCount:     trust.ComputeQuorumSize(len(network.Gateways)) - 1,
 		retryBudget:     endpoints.NewRetryBudget(len(network.Gateways)),
 		queue:           newQueue(),
+		challenges:      challengeQueue{opened: make(chan struct{}, 1)},
 	}
 	o.tipConfirmations.Store(new([]*trust.Confirmation))
 	if o.httpClient, err = client.NewHTTPClient(network); err != nil {
@@ -117,21 +127,27 @@ func (o *Operator) listPeers(network *client.Network) (peers []*peer) {
 	return peers
 }
 
-// Run forwards batches and renews the confirmations of the tips until ctx ends. listTips returns this gateway's.
-func (o *Operator) Run(ctx context.Context, listTips func() []*proofrelayv1.LedgerTip) {
+// Run forwards batches and renews the confirmations of the tips until ctx ends.
+func (o *Operator) Run(ctx context.Context, gateway Gateway) {
 	defer o.httpClient.CloseIdleConnections()
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() {
-		for delay := time.Duration(0); poll.Sleep(ctx, delay) == nil; delay = renewalInterval {
-			if confirmations := o.collectConfirmations(ctx, nil, protocol.ComputeMerkleRoot(nil), listTips); confirmations != nil {
+		for delay := time.Duration(0); poll.Sleep(ctx, delay) == nil; delay = gateway.ComputeRenewalDelay() {
+			if confirmations := o.collectConfirmations(ctx, nil, protocol.ComputeMerkleRoot(nil), gateway); confirmations != nil {
 				o.tipConfirmations.Store(&confirmations)
+				gateway.AnnounceConfirmations()
 			}
+		}
+	})
+	tasks.Go(func() {
+		for batch := o.challenges.waitForBatch(ctx); batch != nil; batch = o.challenges.waitForBatch(ctx) {
+			tasks.Go(func() { o.forwardChallenges(ctx, batch, gateway) })
 		}
 	})
 	for ctx.Err() == nil {
 		for _, batch := range o.queue.waitForBatches(ctx) {
-			tasks.Go(func() { o.forwardBatch(ctx, batch, listTips) })
+			tasks.Go(func() { o.forwardBatch(ctx, batch, gateway) })
 		}
 	}
 }
@@ -160,10 +176,10 @@ func (o *Operator) ForwardSubmission(clientAddress netip.Addr, submission *proof
 	}
 }
 
-func (o *Operator) forwardBatch(ctx context.Context, forwarded *batch, listTips func() []*proofrelayv1.LedgerTip) {
+func (o *Operator) forwardBatch(ctx context.Context, forwarded *batch, gateway Gateway) {
 	defer o.queue.releaseBatch(forwarded)
 	tree := protocol.NewMerkleTree(hashSubmissions(forwarded.submissions))
-	confirmations := o.collectConfirmations(ctx, forwarded.submissions, tree.Root(), listTips)
+	confirmations := o.collectConfirmations(ctx, forwarded.submissions, tree.Root(), gateway)
 	if confirmations == nil {
 		o.ResultCounts.WithLabelValues("unconfirmed").Add(float64(len(forwarded.submissions)))
 		return
@@ -177,7 +193,7 @@ func (o *Operator) forwardBatch(ctx context.Context, forwarded *batch, listTips 
 // collectConfirmations returns the confirmations of signerCount operators, or nil. It checks each as a wallet will,
 // so that one faulty peer cannot make all wallets of this gateway open a second connection.
 func (o *Operator) collectConfirmations(
-	ctx context.Context, submissions []*proofrelayv1.ForwardedSubmission, root protocol.Hash, listTips func() []*proofrelayv1.LedgerTip,
+	ctx context.Context, submissions []*proofrelayv1.ForwardedSubmission, root protocol.Hash, gateway Gateway,
 ) (confirmations []*trust.Confirmation) {
 	ctx, cancel := context.WithTimeout(ctx, batchTimeout)
 	defer cancel()
@@ -192,7 +208,7 @@ func (o *Operator) collectConfirmations(
 			return !trust.SupportsClaim(confirmation, tip.GetLedgerId(), trust.ConvertTip(tip, bootclock.Time{}), time.Now())
 		}
 		signer, isValid := trust.BatchIdentity{NetworkID: o.networkID, Root: root}.VerifyConfirmation(confirmation, o.operatorIndexes)
-		if !isValid || signer.Index != receiver.operatorIndex || slices.ContainsFunc(listTips(), isUnsupported) {
+		if !isValid || signer.Index != receiver.operatorIndex || slices.ContainsFunc(gateway.ListClaimedTips(), isUnsupported) {
 			return nil, errUnusableConfirmation
 		}
 		return confirmation, nil

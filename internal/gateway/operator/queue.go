@@ -7,7 +7,6 @@ import (
 	"time"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
-	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/internal/trust"
 )
 
@@ -84,11 +83,7 @@ func (q *queue) addSubmission(clientAddress netip.Addr, submission *proofrelayv1
 
 // waitForBatches returns the open batches batchDelay after their first submission, or nil once ctx ends.
 func (q *queue) waitForBatches(ctx context.Context) []*batch {
-	select {
-	case <-q.opened:
-	case <-ctx.Done():
-	}
-	if poll.Sleep(ctx, batchDelay) != nil {
+	if !waitForFirstEntry(ctx, q.opened, batchDelay) {
 		return nil
 	}
 	q.mutex.Lock()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -12,11 +13,18 @@ import (
 	"github.com/proofrelay/proofrelay/internal/apiserver/caller"
 	"github.com/proofrelay/proofrelay/internal/gateway/mirror"
 	"github.com/proofrelay/proofrelay/internal/gateway/operator"
+	"github.com/proofrelay/proofrelay/internal/waitrule"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// forwardedChunkLength transfers are a light request for package submit, so they share no batch with a flood.
-const forwardedChunkLength = 8
+const (
+	// forwardedChunkLength transfers are a light request for package submit, so they share no batch with a flood.
+	forwardedChunkLength = 8
+	// renewalInterval separates the confirmations of the tips. Their requests also keep the connections open.
+	renewalInterval = time.Second
+	// stallRenewalInterval replaces it while a slot lacks its block, since only later confirmations show a stall.
+	stallRenewalInterval = 200 * time.Millisecond
+)
 
 // ConfirmSubmissions implements GatewayService. It does not wait for the validators, whose answer the wallet gets
 // from its watch.
@@ -44,6 +52,9 @@ func (g *Gateway) ConfirmSubmissions(
 func (g *Gateway) groupByLedger(submissions []*proofrelayv1.ForwardedSubmission) (map[*mirror.Ledger][][]byte, error) {
 	transactions := make(map[*mirror.Ledger][][]byte)
 	for _, forwarded := range submissions {
+		if operator.IsChallengeRoot(forwarded) {
+			continue
+		}
 		if !operator.IsForwardable(forwarded) {
 			return nil, protocol.Rejectf(protocol.CodeInvalidField, "submissions", "", "a transaction of %d bytes with a challenge of %d cannot be forwarded",
 				len(forwarded.GetTransaction()), len(forwarded.GetChallenge()))
@@ -85,6 +96,25 @@ func (g *Gateway) ListClaimedTips() (tips []*proofrelayv1.LedgerTip) {
 	return tips
 }
 
+// ComputeRenewalDelay implements operator.Gateway.
+func (g *Gateway) ComputeRenewalDelay() time.Duration {
+	delay := renewalInterval
+	for _, ledger := range g.ledgers {
+		if header := ledger.Source.GetTipHeader(); header != nil {
+			untilSlot := time.Until(waitrule.GetNextSlotTime(ledger.Source.Schedule(), header.CommitTime()))
+			delay = min(delay, max(untilSlot, 0)+stallRenewalInterval)
+		}
+	}
+	return delay
+}
+
+// AnnounceConfirmations implements operator.Gateway.
+func (g *Gateway) AnnounceConfirmations() {
+	for _, ledger := range g.ledgers {
+		g.evidenceUpdates.NotifySubscribers(ledger)
+	}
+}
+
 // requestReceipt forwards signed to other operators, if the client has sent a challenge. A validator must have just
 // accepted signed, so that a fee pays for the forwarding, and no client can use up this gateway's quota at its peers.
 func (w *Watch) requestReceipt(signed []byte) {
@@ -95,6 +125,9 @@ func (w *Watch) requestReceipt(signed []byte) {
 	w.gateway.Operator.ForwardSubmission(caller.FromContext(w.ctx).Address, submission, func(receipt *proofrelayv1.SubmissionReceipt) {
 		w.applyStep(func() error {
 			w.sink.SendUpdate(Update{WatchTransactionResponse: &proofrelayv1.WatchTransactionResponse{Receipt: receipt}})
+			if e := w.explanation; e != nil && e.defersSaved && !e.isStarted {
+				w.knownState = max(w.knownState, stateSaved)
+			}
 			return nil
 		})
 	})

@@ -3,7 +3,6 @@ package service
 import (
 	"cmp"
 	"context"
-	"errors"
 	"math"
 	"runtime"
 
@@ -19,7 +18,6 @@ import (
 	"github.com/proofrelay/proofrelay/internal/gateway/capacity"
 	"github.com/proofrelay/proofrelay/internal/gateway/mirror"
 	"github.com/proofrelay/proofrelay/internal/gateway/operator"
-	"github.com/proofrelay/proofrelay/internal/gateway/upstream"
 	"github.com/proofrelay/proofrelay/internal/gateway/watch"
 )
 
@@ -35,6 +33,9 @@ type Gateway struct {
 	// releaseQueue runs the watches that a block releases in bulk.
 	releaseQueue *watch.Pacer
 	watches      watchSet
+	// evidenceUpdates announces a ledger's new block, and new confirmations of its tip.
+	evidenceUpdates watch.Topics[*mirror.Ledger]
+	batchProofs     *batchProofCache
 }
 
 // NewGateway returns the service that server serves for ledgers. Its watches need Run.
@@ -47,66 +48,13 @@ func NewGateway(ledgers mirror.Pair, server *apiserver.Server, limiter *capacity
 		pushQueue:    watch.NewQueue(runtime.GOMAXPROCS(0)),
 		releaseQueue: watch.NewPacer(runtime.GOMAXPROCS(0), longerInterval/4, server.Admission.IsPathCongested),
 		watches:      watchSet{members: map[*Watch]struct{}{}},
+		batchProofs:  newBatchProofCache(),
 	}
 	promauto.With(registerer).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "proofrelay_gateway_watches",
 		Help: "Clients that wait for a transaction.",
 	}, func() float64 { return float64(g.watches.countWatches()) })
 	return g
-}
-
-// GetTips implements GatewayService.
-func (g *Gateway) GetTips(
-	ctx context.Context, request *connect.Request[proofrelayv1.GetTipsRequest],
-) (*connect.Response[proofrelayv1.GetTipsResponse], error) {
-	response := new(proofrelayv1.GetTipsResponse)
-	var failures error
-	for _, ledger := range g.ledgers {
-		if tip, err := describeTip(ctx, ledger, request.Msg.GetOmitProofs()); err == nil {
-			if ledger.ID() == request.Msg.GetUpgradeLedgerId() && len(tip.GetHeader()) > 0 {
-				tip.Upgrade, tip.UpgradeProof = ledger.ProveUpgradeAt(ctx, tip.GetHeight())
-			}
-			response.Tips = append(response.Tips, tip)
-		} else {
-			failures = errors.Join(failures, err)
-		}
-	}
-	if len(response.Tips) == 0 {
-		return nil, connect.NewError(connect.CodeUnavailable, failures)
-	}
-	if g.Operator != nil && !request.Msg.GetOmitProofs() {
-		response.Confirmations = g.Operator.GetTipConfirmations()
-	}
-	return connect.NewResponse(response), nil
-}
-
-func describeTip(ctx context.Context, ledger *mirror.Ledger, omitsProofs bool) (*proofrelayv1.LedgerTip, error) {
-	if err := ledger.Follower.CheckCurrent(); err != nil {
-		return nil, err
-	}
-	if header := ledger.Source.GetTipHeader(); omitsProofs && header != nil {
-		return describeHeader(ledger, header), nil
-	}
-	parameters, err := ledger.GetRecentParameters(ctx)
-	if err != nil {
-		return nil, err
-	}
-	tip := describeHeader(ledger, parameters.Header)
-	tip.Header = parameters.Header.Encoded
-	if tip.Parameters = parameters.Value; tip.Parameters != nil {
-		tip.ParametersProof = parameters.Proof
-	}
-	return tip, nil
-}
-
-func describeHeader(ledger *mirror.Ledger, header *upstream.Header) *proofrelayv1.LedgerTip {
-	nextValidatorsHash := header.NextValidatorsHash()
-	return &proofrelayv1.LedgerTip{
-		LedgerId:           ledger.ID(),
-		Height:             header.Height(),
-		NextValidatorsHash: nextValidatorsHash[:],
-		ActivationHeight:   header.Trailer.ActivationHeight,
-	}
 }
 
 // GetCoverage implements GatewayService.

@@ -16,8 +16,8 @@ const (
 	heartbeatInterval = time.Second
 	// streamWeight charges a watch with an HTTP response of its own for its heartbeats, goroutine and buffers.
 	streamWeight = 3
-	// maxQueuedUpdates exceeds the number of states that a transaction can pass.
-	maxQueuedUpdates = 8
+	// maxQueuedUpdates is over twice the number of states that a transaction can pass.
+	maxQueuedUpdates = 16
 )
 
 var errSlowReader = errors.New("the client does not read its updates")
@@ -36,6 +36,8 @@ func (s *streamSink) SendUpdate(update Update) {
 		s.cancel(connect.NewError(connect.CodeUnavailable, errSlowReader))
 	}
 }
+
+func (s *streamSink) IsBacklogged() bool { return len(s.updates) >= maxQueuedUpdates/2 }
 
 func (s *streamSink) Finish(update Update, err error) {
 	if err != nil {

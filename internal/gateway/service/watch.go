@@ -16,7 +16,6 @@ import (
 	"github.com/proofrelay/proofrelay/internal/gateway/submit"
 	"github.com/proofrelay/proofrelay/internal/gateway/upstream"
 	"github.com/proofrelay/proofrelay/internal/gateway/watch"
-	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -34,10 +33,12 @@ type Sink interface {
 	SendUpdate(update Update)
 	// Finish is the last call. It has either the last state or an error.
 	Finish(update Update, err error)
+	// IsBacklogged reports whether the client reads too slowly for updates that it can do without.
+	IsBacklogged() bool
 }
 
-// Watch is one client's wait for one transaction, on any transport. It has no goroutine or timer: blocks schedule
-// its task, and Gateway.Run checks its progress.
+// Watch is one client's wait for one transaction, on any transport. It has no goroutine: blocks and the timer of its
+// explanation schedule its tasks, and Gateway.Run checks its progress.
 type Watch struct {
 	gateway           *Gateway
 	ctx               context.Context
@@ -49,9 +50,14 @@ type Watch struct {
 
 	mutex sync.Mutex
 	tracker
-	// sentState is the latest state that the client has, and sentRejection the reason that came with it.
-	sentState     proofrelayv1.TransactionState
-	sentRejection protocol.Code
+	// knownState is the latest state that the client does not need. sentState is the latest one that it was sent, and
+	// sentRejection the reason that came with that.
+	knownState, sentState proofrelayv1.TransactionState
+	sentRejection         protocol.Code
+	// explanation is nil unless the client has asked for evidence.
+	explanation *explanation
+	// isEvidenceDue asks the end of the running step for evidence.
+	isEvidenceDue bool
 	// unsubscribers end the subscription to the execution or, once followsBatch is set, those to the outcome.
 	unsubscribers []func()
 	followsBatch  bool
@@ -74,8 +80,8 @@ func (g *Gateway) NewWatch(ctx context.Context, query *proofrelayv1.WatchTransac
 	if err != nil {
 		return nil, err
 	}
-	if length := len(query.GetChallenge()); length != 0 && length != trust.ChallengeSize {
-		return nil, protocol.Rejectf(protocol.CodeInvalidField, "challenge", "", "has %d bytes, expected 0 or %d", length, trust.ChallengeSize)
+	if err := checkChallenge(query.GetChallenge()); err != nil {
+		return nil, err
 	}
 	w := &Watch{
 		gateway:    g,
@@ -85,9 +91,21 @@ func (g *Gateway) NewWatch(ctx context.Context, query *proofrelayv1.WatchTransac
 		untilState: cmp.Or(query.GetUntil(), stateRefunded),
 		challenge:  query.GetChallenge(),
 		tracker:    tracker{ledger: ledger, reference: reference},
-		sentState:  query.GetKnownState(),
+		knownState: query.GetKnownState(),
 	}
-	refresh := func() { w.applyStep(w.readIndex) }
+	if query.ExplainAfterMs != nil {
+		w.explanation = &explanation{dueTime: w.startTime.Add(time.Duration(query.GetExplainAfterMs()) * time.Millisecond)}
+		if w.knownState == stateSaved && len(query.GetTransaction()) > 0 {
+			w.explanation.defersSaved = true
+			w.knownState = statePending
+		}
+	}
+	refresh := func() {
+		w.applyStep(func() error {
+			w.isEvidenceDue = w.checkExplanation()
+			return w.readIndex()
+		})
+	}
 	w.task = g.pushQueue.NewTask(refresh)
 	w.releaseTask = g.releaseQueue.NewTask(refresh)
 	return w, nil
@@ -114,6 +132,9 @@ func identifyTransaction(
 func (w *Watch) Start(signed []byte) {
 	w.applyStep(func() error {
 		w.gateway.watches.addWatch(w)
+		if w.isEvidenceDue = w.checkExplanation(); w.explanation != nil && !w.isEvidenceDue {
+			w.scheduleExplanation(w.explanation.dueTime)
+		}
 		// On the faster ledger, a wallet that learns of its inclusion a second late submits again.
 		executionTask := w.task
 		if w.ledger.Source.Schedule().BlockInterval > w.ledger.Counterparty.Source.Schedule().BlockInterval {
@@ -133,7 +154,7 @@ func (w *Watch) Start(signed []byte) {
 		}
 		// The submission of an expired transaction would replace its proven result by an unproven rejection.
 		if len(signed) > 0 && !w.isProving {
-			w.sentState = max(w.sentState, stateUnknown)
+			w.knownState = max(w.knownState, stateUnknown)
 			w.submitTransaction(signed)
 		}
 		return nil
@@ -151,7 +172,7 @@ func (w *Watch) applyStep(step func() error) {
 		return
 	}
 	err := step()
-	if err == nil && w.state == stateAcknowledged && w.sentState < stateCredited {
+	if err == nil && w.state == stateAcknowledged && w.knownState < stateCredited {
 		err = w.sendSkippedCredit()
 	}
 	switch rejection := protocol.GetRejectionCode(w.rejection); {
@@ -165,11 +186,17 @@ func (w *Watch) applyStep(step func() error) {
 		}
 	case w.isComplete():
 		w.finishWatch(w.describeState(), nil)
-	case w.state > w.sentState || rejection != w.sentRejection || w.isProvingDecline:
+	case w.state > w.knownState || rejection != w.sentRejection || w.isProvingDecline:
 		w.isProvingDecline = false
+		w.knownState = max(w.knownState, w.state)
 		w.sentState = w.state
 		w.sentRejection = rejection
 		w.sink.SendUpdate(w.describeState())
+		w.isEvidenceDue = w.explanation != nil && w.explanation.isStarted
+	}
+	if w.isEvidenceDue && !w.isFinished {
+		w.isEvidenceDue = false
+		w.explainWait()
 	}
 }
 
@@ -178,6 +205,9 @@ func (w *Watch) isComplete() bool { return w.isFinal() || w.state >= w.untilStat
 func (w *Watch) finishWatch(update Update, err error) {
 	w.isFinished = true
 	w.endSubscriptions()
+	if w.explanation != nil {
+		w.explanation.stopWaiting()
+	}
 	w.gateway.watches.removeWatch(w)
 	w.sink.Finish(update, err)
 }

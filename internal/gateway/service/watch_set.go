@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/proofrelay/proofrelay/internal/gateway/mirror"
 	"github.com/proofrelay/proofrelay/internal/poll"
 )
 
@@ -44,11 +45,29 @@ func (s *watchSet) listWatches() []*Watch {
 
 // Run tells the watches what no block announces, until ctx ends: a lost ledger, a refusal by the validators, or expiry.
 func (g *Gateway) Run(ctx context.Context) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	for _, ledger := range g.ledgers {
+		tasks.Go(func() { g.announceBlocks(ctx, ledger) })
+	}
 	for poll.Sleep(ctx, progressCheckInterval) == nil {
+		g.batchProofs.removeObsolete()
 		g.releaseQueue.SampleCongestion()
 		for _, w := range g.watches.listWatches() {
 			// A gateway that lags because it is saturated keeps its watches, since they would saturate the next one.
 			w.applyStep(func() error { return w.checkProgress(g.capacity.IsSaturated()) })
+		}
+	}
+}
+
+// announceBlocks wakes the watches that wait for better evidence about ledger, until ctx ends.
+func (g *Gateway) announceBlocks(ctx context.Context, ledger *mirror.Ledger) {
+	for ctx.Err() == nil {
+		_, replaced := ledger.WatchHeight()
+		g.evidenceUpdates.NotifySubscribers(ledger)
+		select {
+		case <-replaced:
+		case <-ctx.Done():
 		}
 	}
 }

@@ -127,3 +127,9 @@ func (o *outbox) waitForQueue(maxBytes int) {
 		o.written.Wait()
 	}
 }
+
+func (o *outbox) countUnwrittenBytes() int {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.unwrittenBytes
+}

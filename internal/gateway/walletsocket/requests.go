@@ -61,7 +61,7 @@ func answerRequest[Query any](s *socket, requestID uint32, query Query, handle f
 // answerTips answers and writes on the reader's goroutine if that needs no validator. Waking another thread costs more
 // than such an answer.
 func (s *socket) answerTips(requestID uint32, query *proofrelayv1.GetTipsRequest) {
-	if !s.Ledgers[0].HasTipParameters() || !s.Ledgers[1].HasTipParameters() || query.GetUpgradeLedgerId() != "" {
+	if !s.Service.HasTips(query) {
 		answerRequest(s, requestID, query, s.getTips)
 		return
 	}
@@ -70,11 +70,11 @@ func (s *socket) answerTips(requestID uint32, query *proofrelayv1.GetTipsRequest
 }
 
 func (s *socket) getTips(query *proofrelayv1.GetTipsRequest) (*proofrelayv1.WalletResponse, error) {
-	answer, err := s.Service.GetTips(s.ctx, connect.NewRequest(query))
+	answer, err := s.Service.DescribeTips(s.ctx, query)
 	if err != nil {
 		return nil, err
 	}
-	return &proofrelayv1.WalletResponse{Response: &proofrelayv1.WalletResponse_Tips{Tips: answer.Msg}}, nil
+	return &proofrelayv1.WalletResponse{Response: &proofrelayv1.WalletResponse_Tips{Tips: answer}}, nil
 }
 
 func (s *socket) submitTransaction(query *proofrelayv1.SubmitTransaction) (*proofrelayv1.WalletResponse, error) {

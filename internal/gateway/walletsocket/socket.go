@@ -34,15 +34,26 @@ type socket struct {
 
 	mutex   sync.Mutex
 	watches map[uint32]*service.Watch
+
+	// sendMutex keeps the responses in the order in which they use slots, which is nil without headers=slots.
+	sendMutex sync.Mutex
+	slots     *headerSlots
 }
 
 func newSocket(ctx context.Context, handler *Handler, output *outbox, query url.Values) *socket {
-	return &socket{Handler: handler, ctx: ctx, usesJSON: query.Get("encoding") == "json", outbox: output, watches: map[uint32]*service.Watch{}}
+	s := &socket{Handler: handler, ctx: ctx, usesJSON: query.Get("encoding") == "json", outbox: output, watches: map[uint32]*service.Watch{}}
+	if query.Get("headers") == "slots" {
+		s.slots = new(headerSlots)
+	}
+	return s
 }
 
 func checkQuery(query url.Values) error {
 	if tips := query.Get("tips"); !slices.Contains([]string{"", "proofs", "claims"}, tips) {
 		return protocol.Rejectf(protocol.CodeInvalidField, "tips", tips, "expected proofs or claims")
+	}
+	if headers := query.Get("headers"); headers != "" && headers != "slots" {
+		return protocol.Rejectf(protocol.CodeInvalidField, "headers", headers, "expected slots, or no value for whole headers")
 	}
 	if encoding := query.Get("encoding"); encoding != "" && encoding != "json" {
 		return protocol.Rejectf(protocol.CodeInvalidField, "encoding", encoding, "expected json, or no value for protobuf")
@@ -53,7 +64,9 @@ func checkQuery(query url.Values) error {
 // answerQuery sends the messages that the query string asks for. They share one write with the response to the upgrade.
 func (s *socket) answerQuery(query url.Values) {
 	if tips := query.Get("tips"); tips != "" {
-		response, err := s.getTips(&proofrelayv1.GetTipsRequest{OmitProofs: tips == "claims", UpgradeLedgerId: query.Get("upgrade")})
+		response, err := s.getTips(&proofrelayv1.GetTipsRequest{
+			OmitProofs: tips == "claims", UpgradeLedgerId: query.Get("upgrade"), ProofLedgerId: query.Get("ledger"),
+		})
 		s.sendResult(0, response, err)
 	}
 }
@@ -101,6 +114,11 @@ func (s *socket) sendResult(requestID uint32, response *proofrelayv1.WalletRespo
 // sendResponse releases lease, which may be nil, once response is written.
 func (s *socket) sendResponse(requestID uint32, response *proofrelayv1.WalletResponse, lease *capacity.Lease) {
 	response.RequestId = requestID
+	if s.slots != nil {
+		s.sendMutex.Lock()
+		defer s.sendMutex.Unlock()
+		s.slots.compactResponse(response)
+	}
 	// Marshaling fails only for invalid UTF-8, which describeError and apiserver.ConvertRejection replace.
 	if s.usesJSON {
 		encoded, _ := protojson.Marshal(response)

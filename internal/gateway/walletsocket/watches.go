@@ -11,6 +11,9 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
+// maxEvidenceBacklogBytes bounds the memory of a client that reads its evidence more slowly than it is renewed.
+const maxEvidenceBacklogBytes = 1 << 20
+
 var errWatchCanceled = errors.New("the client canceled the watch")
 
 // watchSink implements service.Sink. A watch calls it with its own mutex held, so socket.mutex must not be held
@@ -25,6 +28,10 @@ func (w *watchSink) SendUpdate(update service.Update) {
 	response := describeUpdate(update)
 	response.HasMore = true
 	w.socket.sendResponse(w.requestID, response, nil)
+}
+
+func (w *watchSink) IsBacklogged() bool {
+	return w.socket.outbox.countUnwrittenBytes() > maxEvidenceBacklogBytes
 }
 
 // Finish frees the request ID before the client can learn of the end.

@@ -52,7 +52,8 @@ func (t *Topics[K]) removeSubscription(key K, removed *subscription) {
 	}
 }
 
-func (t *Topics[K]) notifySubscribers(key K) {
+// NotifySubscribers schedules the tasks that are subscribed to key.
+func (t *Topics[K]) NotifySubscribers(key K) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for subscriber := t.heads[key]; subscriber != nil; subscriber = subscriber.next {
@@ -74,9 +75,9 @@ func (h *Hub) NotifyOutcomes(events []protocol.Event) {
 	for _, event := range events {
 		switch event := event.(type) {
 		case *protocol.BatchReceived:
-			h.Deliveries.notifySubscribers(event.Batch.BatchID)
+			h.Deliveries.NotifySubscribers(event.Batch.BatchID)
 		case *protocol.BatchSettled:
-			h.Settlements.notifySubscribers(event.Batch.BatchID)
+			h.Settlements.NotifySubscribers(event.Batch.BatchID)
 		}
 	}
 }
@@ -84,13 +85,13 @@ func (h *Hub) NotifyOutcomes(events []protocol.Event) {
 // NotifyExecutions wakes the subscribers of the transactions of included.
 func (h *Hub) NotifyExecutions(included *protocol.TransactionsIncluded) {
 	for index := range included.Transactions {
-		h.Executions.notifySubscribers(included.Transactions[index].ID)
+		h.Executions.NotifySubscribers(included.Transactions[index].ID)
 	}
 }
 
 // NotifyLosers wakes the subscribers of transactions whose payment ID another transaction has used.
 func (h *Hub) NotifyLosers(ids []protocol.Hash) {
 	for _, id := range ids {
-		h.Executions.notifySubscribers(id)
+		h.Executions.NotifySubscribers(id)
 	}
 }

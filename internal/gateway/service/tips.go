@@ -1,0 +1,109 @@
+package service
+
+import (
+	"context"
+	"errors"
+
+	"connectrpc.com/connect"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/gateway/mirror"
+	"github.com/proofrelay/proofrelay/internal/gateway/upstream"
+	"github.com/proofrelay/proofrelay/internal/trust"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// GetTips implements GatewayService.
+func (g *Gateway) GetTips(
+	ctx context.Context, request *connect.Request[proofrelayv1.GetTipsRequest],
+) (*connect.Response[proofrelayv1.GetTipsResponse], error) {
+	response, err := g.DescribeTips(ctx, request.Msg)
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(response), nil
+}
+
+// DescribeTips is GetTips for any transport. The caller owns the response and its tips, but not the confirmations.
+func (g *Gateway) DescribeTips(ctx context.Context, query *proofrelayv1.GetTipsRequest) (*proofrelayv1.GetTipsResponse, error) {
+	if err := checkChallenge(query.GetChallenge()); err != nil {
+		return nil, err
+	}
+	if ledgerID := query.GetProofLedgerId(); ledgerID != "" {
+		if _, err := g.ledgers.GetLedger(ledgerID); err != nil {
+			return nil, err
+		}
+	}
+	response := new(proofrelayv1.GetTipsResponse)
+	if g.Operator != nil && len(query.GetChallenge()) > 0 {
+		response.Receipt = g.Operator.ConfirmChallenge(ctx, query.GetChallenge())
+	}
+	var failures error
+	for _, ledger := range g.ledgers {
+		if tip, err := describeTip(ctx, ledger, !needsProofs(query, ledger)); err == nil {
+			if ledger.ID() == query.GetUpgradeLedgerId() && len(tip.GetHeader()) > 0 {
+				tip.Upgrade, tip.UpgradeProof = ledger.ProveUpgradeAt(ctx, tip.GetHeight())
+			}
+			response.Tips = append(response.Tips, tip)
+		} else {
+			failures = errors.Join(failures, err)
+		}
+	}
+	if len(response.Tips) == 0 {
+		return nil, connect.NewError(connect.CodeUnavailable, failures)
+	}
+	if g.Operator != nil && !query.GetOmitProofs() && response.GetReceipt() == nil {
+		response.Confirmations = g.Operator.GetTipConfirmations()
+	}
+	return response, nil
+}
+
+// HasTips reports whether DescribeTips would answer query without a request of its own.
+func (g *Gateway) HasTips(query *proofrelayv1.GetTipsRequest) bool {
+	for _, ledger := range g.ledgers {
+		if needsProofs(query, ledger) && !ledger.HasTipParameters() {
+			return false
+		}
+	}
+	return query.GetUpgradeLedgerId() == "" && len(query.GetChallenge()) == 0
+}
+
+func needsProofs(query *proofrelayv1.GetTipsRequest, ledger *mirror.Ledger) bool {
+	return !query.GetOmitProofs() && (query.GetProofLedgerId() == "" || query.GetProofLedgerId() == ledger.ID())
+}
+
+func checkChallenge(challenge []byte) error {
+	if length := len(challenge); length != 0 && length != trust.ChallengeSize {
+		return protocol.Rejectf(protocol.CodeInvalidField, "challenge", "", "has %d bytes, expected 0 or %d", length, trust.ChallengeSize)
+	}
+	return nil
+}
+
+func describeTip(ctx context.Context, ledger *mirror.Ledger, omitsProofs bool) (*proofrelayv1.LedgerTip, error) {
+	if err := ledger.Follower.CheckCurrent(); err != nil {
+		return nil, err
+	}
+	if header := ledger.Source.GetTipHeader(); omitsProofs && header != nil {
+		return describeHeader(ledger, header), nil
+	}
+	parameters, err := ledger.GetRecentParameters(ctx)
+	if err != nil {
+		return nil, err
+	}
+	tip := describeHeader(ledger, parameters.Header)
+	tip.Header = parameters.Header.Encoded
+	if tip.Parameters = parameters.Value; tip.Parameters != nil {
+		tip.ParametersProof = parameters.Proof
+	}
+	return tip, nil
+}
+
+func describeHeader(ledger *mirror.Ledger, header *upstream.Header) *proofrelayv1.LedgerTip {
+	nextValidatorsHash := header.NextValidatorsHash()
+	return &proofrelayv1.LedgerTip{
+		LedgerId:           ledger.ID(),
+		Height:             header.Height(),
+		NextValidatorsHash: nextValidatorsHash[:],
+		ActivationHeight:   header.Trailer.ActivationHeight,
+	}
+}
