@@ -115,6 +115,9 @@ func (c *Client) newLedger(network *Network, config LedgerConfig) *Ledger {
 		ValidatorCount: len(config.Endpoints), OperatorCount: len(network.Gateways), HasSingleMember: len(config.Validators) == 1,
 	}
 	ledger.tracker = trust.NewTracker(identity, config.Validators, ledger.roster)
+	if config.Checkpoint != nil {
+		ledger.tracker.AddCheckpoint(*config.Checkpoint)
+	}
 	newEndpoint := func(listedURL string, party trust.Party) *Endpoint {
 		base, _ := baseurl.Parse(listedURL) // New has validated it.
 		return &Endpoint{URL: base.Text, HTTPClient: base.Authenticate(c.connections.httpClient), onRequest: c.onRequest, party: party}

@@ -52,6 +52,8 @@ type LedgerConfig struct {
 	Denoms []Denom `toml:"denoms"`
 	// Validators is the set that the client trusts at first. It follows later changes by itself.
 	Validators protocol.ValidatorSet `toml:"validators"`
+	// Checkpoint, if set, is a later set that the client trusts too. Network.ImportCheckpoint sets it.
+	Checkpoint *LedgerCheckpoint `toml:"checkpoint,omitempty"`
 }
 
 // Denom is a token and its minimum fee.
@@ -108,7 +110,7 @@ func (n *Network) validateIdentity() error {
 	}
 }
 
-// validateStructure is Validate without the costly check of the validators' keys, which knownSets makes
+// validateStructure is Validate without the costly check of the validators' keys, which a tracker makes
 // before it first uses them.
 func (n *Network) validateStructure() error {
 	if err := cmp.Or(n.validateIdentity(), validateURLs("gateways", n.ListGatewayURLs())); err != nil {
@@ -156,7 +158,7 @@ func (c *LedgerConfig) validate(hasGateways bool) error {
 	byPublicKey := func(left, right protocol.Validator) int { return bytes.Compare(left.PublicKey[:], right.PublicKey[:]) }
 	sorted := slices.Clone(c.Validators)
 	slices.SortFunc(sorted, byPublicKey)
-	return cmp.Or(validateURLs("endpoints", c.Endpoints), sorted.Validate())
+	return cmp.Or(validateURLs("endpoints", c.Endpoints), sorted.Validate(), validateCheckpoint(c.Checkpoint))
 }
 
 func validateURLs(key string, urls []string) error {

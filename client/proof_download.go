@@ -163,7 +163,7 @@ func (l *Ledger) downloadSetChanges(ctx context.Context, encodedHeader []byte) (
 		return nil, err
 	}
 	return queryAny(ctx, l, defaultTiming, func(ctx context.Context, endpoint *Endpoint) (changes [][]byte, err error) {
-		for change, err := range listSetChanges(ctx, endpoint) {
+		for change, err := range listSetChanges(ctx, endpoint).List(0) {
 			if err != nil {
 				return nil, err
 			}

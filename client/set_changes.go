@@ -2,42 +2,38 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
+	"connectrpc.com/connect"
+
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/client/internal/transport"
 	"github.com/proofrelay/proofrelay/internal/apiserver/apilimits"
 	"github.com/proofrelay/proofrelay/internal/trust"
-	"github.com/proofrelay/proofrelay/lightclient"
 )
 
-// listSetChanges yields the unverified changes that endpoint lists, in ascending order. An error ends it.
+// listSetChanges returns the unverified changes that endpoint lists.
 func listSetChanges(ctx context.Context, endpoint *Endpoint) trust.SetChanges {
-	return func(yield func(*lightclient.Header, error) bool) {
-		query := new(proofrelayv1.ListValidatorSetChangesRequest)
-		for changeCount := 0; changeCount < trust.MaxSetChanges; {
-			page, err := listSetChangesMethod.callAt(ctx, endpoint, query)
-			if err == nil && len(page.GetHeaders()) > apilimits.MaxValidatorSetChangesPerPage {
-				err = fmt.Errorf("a page has %d set changes, which exceeds the limit", len(page.GetHeaders()))
-			}
-			if err != nil {
-				yield(nil, err)
-				return
-			}
-			if len(page.GetHeaders()) == 0 {
-				return
-			}
-			for _, encoded := range page.GetHeaders() {
-				change, err := lightclient.DecodeHeader(encoded)
-				if err == nil && change.Height() <= query.GetAfterHeight() {
-					err = fmt.Errorf("set change at height %d follows height %d",
-						change.Height(), query.GetAfterHeight())
-				}
-				if !yield(change, err) || err != nil {
-					return
-				}
-				query.AfterHeight = change.Height()
-				changeCount++
-			}
+	return func(afterHeight uint64) ([][]byte, error) {
+		page, err := endpoint.getSetChanges(ctx, afterHeight)
+		if len(page.GetHeaders()) > apilimits.MaxValidatorSetChangesPerPage {
+			return nil, fmt.Errorf("a page has %d set changes, which exceeds the limit", len(page.GetHeaders()))
+		}
+		return page.GetHeaders(), err
+	}
+}
+
+// getSetChanges uses a gateway's socket only if that is open. A client without one already has a Connect connection.
+func (e *Endpoint) getSetChanges(ctx context.Context, afterHeight uint64) (*proofrelayv1.ListValidatorSetChangesResponse, error) {
+	if e.socket != nil && e.socket.IsOpen() {
+		query := &proofrelayv1.ListSetChanges{LedgerId: e.URL[len(e.gatewayURL+"/"):], AfterHeight: afterHeight}
+		request := &proofrelayv1.WalletRequest{Request: &proofrelayv1.WalletRequest_ListSetChanges{ListSetChanges: query}}
+		response, err := e.callSocket(ctx, listSetChangesMethod.name, request)
+		// A gateway of release 0.3.0 does not know the request.
+		if !errors.Is(err, transport.ErrNoSocket) && connect.CodeOf(err) != connect.CodeInvalidArgument {
+			return response.GetSetChanges(), err
 		}
 	}
+	return listSetChangesMethod.callAt(ctx, e, &proofrelayv1.ListValidatorSetChangesRequest{AfterHeight: afterHeight})
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -20,6 +22,18 @@ type networkUpgradeReport struct {
 
 func (r networkUpgradeReport) writeText(output io.Writer) {
 	fmt.Fprintf(output, "%s has network ID %s\n", r.File, r.NetworkID)
+}
+
+type networkRefreshReport struct {
+	File string `json:"file"`
+	// Heights holds the height of each ledger's checkpoint.
+	Heights map[string]uint64 `json:"heights"`
+}
+
+func (r networkRefreshReport) writeText(output io.Writer) {
+	for _, ledgerID := range slices.Sorted(maps.Keys(r.Heights)) {
+		fmt.Fprintf(output, "%s has the validator set of %s at height %d\n", r.File, ledgerID, r.Heights[ledgerID])
+	}
 }
 
 func formatNetworkID(networkID protocol.Hash) string {
@@ -45,11 +59,17 @@ func (a *application) newNetworkCommand() *cobra.Command {
 	}
 	upgrade.Flags().StringVar(&genesisPath, "genesis", "",
 		"compute the ID offline from this genesis `FILE` (default: take it from a verified header of an upgraded ledger)")
-	return newParentCommand("network", "Maintain the network file", upgrade)
+	refresh := &cobra.Command{
+		Use:   "refresh",
+		Short: "Add the current, verified validator sets to the network file, so that its clients skip the earlier set changes",
+		Args:  cobra.NoArgs,
+		RunE:  func(command *cobra.Command, _ []string) error { return a.refreshNetworkFile(command.Context()) },
+	}
+	return newParentCommand("network", "Maintain the network file", upgrade, refresh)
 }
 
 func (a *application) upgradeNetworkFile(ctx context.Context, genesisPath string) error {
-	networkID, err := networkfile.Upgrade(a.networkPath, func(network *client.Network) error {
+	upgraded, err := networkfile.Update(a.networkPath, func(network *client.Network) error {
 		if genesisPath == "" {
 			return client.UpgradeNetwork(ctx, network)
 		}
@@ -62,5 +82,17 @@ func (a *application) upgradeNetworkFile(ctx context.Context, genesisPath string
 	if err != nil {
 		return err
 	}
-	return a.printReport(networkUpgradeReport{File: a.networkPath, NetworkID: networkID})
+	return a.printReport(networkUpgradeReport{File: a.networkPath, NetworkID: upgraded.NetworkID})
+}
+
+func (a *application) refreshNetworkFile(ctx context.Context) error {
+	refreshed, err := networkfile.Update(a.networkPath, func(network *client.Network) error { return client.RefreshNetwork(ctx, network) })
+	if err != nil {
+		return err
+	}
+	report := networkRefreshReport{File: a.networkPath, Heights: make(map[string]uint64)}
+	for _, ledger := range refreshed.Ledgers {
+		report.Heights[ledger.ID] = ledger.Checkpoint.Height
+	}
+	return a.printReport(report)
 }

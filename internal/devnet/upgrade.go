@@ -58,7 +58,7 @@ func (d *Devnet) UpgradeFiles() error {
 	}
 	addID := func(network *client.Network) error { return networkfile.AddGenesisID(network, document) }
 	for _, path := range append(paths, d.NetworkPath()) {
-		if _, err := networkfile.Upgrade(path, addID); err != nil {
+		if _, err := networkfile.Update(path, addID); err != nil {
 			return err
 		}
 	}
@@ -182,18 +182,22 @@ func (d *Devnet) approveUpgrade(
 		Version:          version,
 		UpgradeNetworkID: ledger.Identity().NetworkID,
 	}
-	validators := ledger.GetValidators(tip)
-	for _, process := range d.ListValidators(ledger.ID()) {
+	return operation, d.ApproveOperation(ledger.ID(), operation, ledger.GetValidators(tip))
+}
+
+// ApproveOperation adds the approval of each of the devnet's validators that is in validators.
+func (d *Devnet) ApproveOperation(ledgerID string, operation *protocol.Governance, validators protocol.ValidatorSet) error {
+	for _, process := range d.ListValidators(ledgerID) {
 		if validators.GetPower(process.PublicKey) == 0 {
 			continue
 		}
 		key, err := keyfile.Read(process.KeyPath(), keyfile.NewPassphraseSource("").Get)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		operation.Approvals = append(operation.Approvals, operation.SignApproval(ledger.ID(), key))
+		operation.Approvals = append(operation.Approvals, operation.SignApproval(ledgerID, key))
 	}
-	return operation, operation.VerifyApprovals(ledger.ID(), validators)
+	return operation.VerifyApprovals(ledgerID, validators)
 }
 
 // checkUpgradeRelayed is done once host has verified a header of its counterparty above version 1, or cannot

@@ -39,7 +39,12 @@ type signedHeader struct {
 	err     error
 }
 
+// decodeHeader stores nothing if c is nil.
 func (c *HeaderCache) decodeHeader(identity protocol.LedgerIdentity, encoded []byte) (*signedHeader, error) {
+	if c == nil {
+		header, err := lightclient.DecodeHeader(encoded)
+		return &signedHeader{header: header}, err
+	}
 	key := headerCacheKey{identity: identity, digest: protocol.HashBytes(encoded)}
 	if entry, found := c.entries.Get(key); found {
 		return entry, nil

@@ -16,6 +16,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -54,10 +55,11 @@ func NewClaim(tip *lightclient.Header, requestTime bootclock.Time) Claim {
 type Tracker struct {
 	roster   Roster
 	identity protocol.LedgerIdentity
-	pinned   protocol.ValidatorSet
-	// hashPinned also validates the keys. A client whose headers are all in a shared HeaderCache never calls it.
-	hashPinned func() (protocol.Hash, error)
-	// laterSets follow from pinned by signed changes. They have no order, which one party's list of changes could
+	// anchors begins with the pinned set, as a checkpoint at height 0.
+	anchors []anchor
+	// chainEnd is where the latest successful listing of changes ended, or nil.
+	chainEnd atomic.Pointer[chainPosition]
+	// laterSets follow from anchors by signed changes. They have no order, which one party's list of changes could
 	// corrupt for the others.
 	laterSets *lru.Cache[protocol.Hash, protocol.ValidatorSet]
 	// changeHeights has the highest set change that each state's validators are known to have signed. The activation
@@ -73,10 +75,8 @@ type Tracker struct {
 
 // NewTracker returns a tracker that knows only the set pinned, and has confirmed nothing.
 func NewTracker(identity protocol.LedgerIdentity, pinned protocol.ValidatorSet, roster Roster) *Tracker {
-	tracker := &Tracker{roster: roster, identity: identity, pinned: pinned, claims: make(map[Party]Claim)}
-	tracker.hashPinned = sync.OnceValues(func() (protocol.Hash, error) {
-		return lightclient.HashValidators(pinned), pinned.ValidateKeys(identity.GenesisVersion)
-	})
+	tracker := &Tracker{roster: roster, identity: identity, claims: make(map[Party]Claim)}
+	tracker.AddCheckpoint(Checkpoint{Validators: pinned})
 	// The capacities are valid.
 	tracker.laterSets, _ = lru.New[protocol.Hash, protocol.ValidatorSet](2 * MaxSetChanges)
 	tracker.changeHeights, _ = lru.New[SigningState, uint64](2 * MaxSetChanges)

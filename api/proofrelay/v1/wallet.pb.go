@@ -33,6 +33,7 @@ type WalletRequest struct {
 	//	*WalletRequest_Cancel
 	//	*WalletRequest_Submit
 	//	*WalletRequest_GetBalances
+	//	*WalletRequest_ListSetChanges
 	Request       isWalletRequest_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -127,6 +128,15 @@ func (x *WalletRequest) GetGetBalances() *GetBalancesRequest {
 	return nil
 }
 
+func (x *WalletRequest) GetListSetChanges() *ListSetChanges {
+	if x != nil {
+		if x, ok := x.Request.(*WalletRequest_ListSetChanges); ok {
+			return x.ListSetChanges
+		}
+	}
+	return nil
+}
+
 type isWalletRequest_Request interface {
 	isWalletRequest_Request()
 }
@@ -155,6 +165,10 @@ type WalletRequest_GetBalances struct {
 	GetBalances *GetBalancesRequest `protobuf:"bytes,6,opt,name=get_balances,json=getBalances,proto3,oneof"`
 }
 
+type WalletRequest_ListSetChanges struct {
+	ListSetChanges *ListSetChanges `protobuf:"bytes,7,opt,name=list_set_changes,json=listSetChanges,proto3,oneof"`
+}
+
 func (*WalletRequest_GetTips) isWalletRequest_Request() {}
 
 func (*WalletRequest_Watch) isWalletRequest_Request() {}
@@ -164,6 +178,8 @@ func (*WalletRequest_Cancel) isWalletRequest_Request() {}
 func (*WalletRequest_Submit) isWalletRequest_Request() {}
 
 func (*WalletRequest_GetBalances) isWalletRequest_Request() {}
+
+func (*WalletRequest_ListSetChanges) isWalletRequest_Request() {}
 
 type CancelWatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -201,6 +217,60 @@ func (*CancelWatch) Descriptor() ([]byte, []int) {
 	return file_proofrelay_v1_wallet_proto_rawDescGZIP(), []int{1}
 }
 
+// ListSetChanges is LedgerService.ListValidatorSetChanges with smaller pages, and without genesis_validators. A wallet
+// sends it if a header has an unknown validator set, with the height of its checkpoint.
+type ListSetChanges struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LedgerId      string                 `protobuf:"bytes,1,opt,name=ledger_id,json=ledgerId,proto3" json:"ledger_id,omitempty"`
+	AfterHeight   uint64                 `protobuf:"varint,2,opt,name=after_height,json=afterHeight,proto3" json:"after_height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSetChanges) Reset() {
+	*x = ListSetChanges{}
+	mi := &file_proofrelay_v1_wallet_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSetChanges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSetChanges) ProtoMessage() {}
+
+func (x *ListSetChanges) ProtoReflect() protoreflect.Message {
+	mi := &file_proofrelay_v1_wallet_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSetChanges.ProtoReflect.Descriptor instead.
+func (*ListSetChanges) Descriptor() ([]byte, []int) {
+	return file_proofrelay_v1_wallet_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ListSetChanges) GetLedgerId() string {
+	if x != nil {
+		return x.LedgerId
+	}
+	return ""
+}
+
+func (x *ListSetChanges) GetAfterHeight() uint64 {
+	if x != nil {
+		return x.AfterHeight
+	}
+	return 0
+}
+
 type SubmitTransaction struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	LedgerId      string                 `protobuf:"bytes,1,opt,name=ledger_id,json=ledgerId,proto3" json:"ledger_id,omitempty"`
@@ -211,7 +281,7 @@ type SubmitTransaction struct {
 
 func (x *SubmitTransaction) Reset() {
 	*x = SubmitTransaction{}
-	mi := &file_proofrelay_v1_wallet_proto_msgTypes[2]
+	mi := &file_proofrelay_v1_wallet_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -223,7 +293,7 @@ func (x *SubmitTransaction) String() string {
 func (*SubmitTransaction) ProtoMessage() {}
 
 func (x *SubmitTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_wallet_proto_msgTypes[2]
+	mi := &file_proofrelay_v1_wallet_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -236,7 +306,7 @@ func (x *SubmitTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitTransaction.ProtoReflect.Descriptor instead.
 func (*SubmitTransaction) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_wallet_proto_rawDescGZIP(), []int{2}
+	return file_proofrelay_v1_wallet_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SubmitTransaction) GetLedgerId() string {
@@ -266,6 +336,7 @@ type WalletResponse struct {
 	//	*WalletResponse_Update
 	//	*WalletResponse_SubmitResult
 	//	*WalletResponse_Balances
+	//	*WalletResponse_SetChanges
 	Response isWalletResponse_Response `protobuf_oneof:"response"`
 	// With headers=slots, the wallet keeps 8 header slots for the connection. It first stores these headers, also if it
 	// has cancelled the request. A header in the response may then be one byte, the index of its slot. That applies to
@@ -278,7 +349,7 @@ type WalletResponse struct {
 
 func (x *WalletResponse) Reset() {
 	*x = WalletResponse{}
-	mi := &file_proofrelay_v1_wallet_proto_msgTypes[3]
+	mi := &file_proofrelay_v1_wallet_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -290,7 +361,7 @@ func (x *WalletResponse) String() string {
 func (*WalletResponse) ProtoMessage() {}
 
 func (x *WalletResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_wallet_proto_msgTypes[3]
+	mi := &file_proofrelay_v1_wallet_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -303,7 +374,7 @@ func (x *WalletResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WalletResponse.ProtoReflect.Descriptor instead.
 func (*WalletResponse) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_wallet_proto_rawDescGZIP(), []int{3}
+	return file_proofrelay_v1_wallet_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *WalletResponse) GetRequestId() uint32 {
@@ -372,6 +443,15 @@ func (x *WalletResponse) GetBalances() *GetBalancesResponse {
 	return nil
 }
 
+func (x *WalletResponse) GetSetChanges() *ListValidatorSetChangesResponse {
+	if x != nil {
+		if x, ok := x.Response.(*WalletResponse_SetChanges); ok {
+			return x.SetChanges
+		}
+	}
+	return nil
+}
+
 func (x *WalletResponse) GetHeaders() []*HeaderSlot {
 	if x != nil {
 		return x.Headers
@@ -403,6 +483,10 @@ type WalletResponse_Balances struct {
 	Balances *GetBalancesResponse `protobuf:"bytes,7,opt,name=balances,proto3,oneof"`
 }
 
+type WalletResponse_SetChanges struct {
+	SetChanges *ListValidatorSetChangesResponse `protobuf:"bytes,9,opt,name=set_changes,json=setChanges,proto3,oneof"`
+}
+
 func (*WalletResponse_Error) isWalletResponse_Response() {}
 
 func (*WalletResponse_Tips) isWalletResponse_Response() {}
@@ -412,6 +496,8 @@ func (*WalletResponse_Update) isWalletResponse_Response() {}
 func (*WalletResponse_SubmitResult) isWalletResponse_Response() {}
 
 func (*WalletResponse_Balances) isWalletResponse_Response() {}
+
+func (*WalletResponse_SetChanges) isWalletResponse_Response() {}
 
 // HeaderSlot replaces the content of one slot.
 type HeaderSlot struct {
@@ -425,7 +511,7 @@ type HeaderSlot struct {
 
 func (x *HeaderSlot) Reset() {
 	*x = HeaderSlot{}
-	mi := &file_proofrelay_v1_wallet_proto_msgTypes[4]
+	mi := &file_proofrelay_v1_wallet_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -437,7 +523,7 @@ func (x *HeaderSlot) String() string {
 func (*HeaderSlot) ProtoMessage() {}
 
 func (x *HeaderSlot) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_wallet_proto_msgTypes[4]
+	mi := &file_proofrelay_v1_wallet_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -450,7 +536,7 @@ func (x *HeaderSlot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeaderSlot.ProtoReflect.Descriptor instead.
 func (*HeaderSlot) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_wallet_proto_rawDescGZIP(), []int{4}
+	return file_proofrelay_v1_wallet_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *HeaderSlot) GetIndex() uint32 {
@@ -481,7 +567,7 @@ type WalletError struct {
 
 func (x *WalletError) Reset() {
 	*x = WalletError{}
-	mi := &file_proofrelay_v1_wallet_proto_msgTypes[5]
+	mi := &file_proofrelay_v1_wallet_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -493,7 +579,7 @@ func (x *WalletError) String() string {
 func (*WalletError) ProtoMessage() {}
 
 func (x *WalletError) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_wallet_proto_msgTypes[5]
+	mi := &file_proofrelay_v1_wallet_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -506,7 +592,7 @@ func (x *WalletError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WalletError.ProtoReflect.Descriptor instead.
 func (*WalletError) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_wallet_proto_rawDescGZIP(), []int{5}
+	return file_proofrelay_v1_wallet_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WalletError) GetCode() string {
@@ -534,7 +620,7 @@ var File_proofrelay_v1_wallet_proto protoreflect.FileDescriptor
 
 const file_proofrelay_v1_wallet_proto_rawDesc = "" +
 	"\n" +
-	"\x1aproofrelay/v1/wallet.proto\x12\rproofrelay.v1\x1a\x1bproofrelay/v1/gateway.proto\x1a\x1aproofrelay/v1/ledger.proto\"\xef\x02\n" +
+	"\x1aproofrelay/v1/wallet.proto\x12\rproofrelay.v1\x1a\x1bproofrelay/v1/gateway.proto\x1a\x1aproofrelay/v1/ledger.proto\"\xba\x03\n" +
 	"\rWalletRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\rR\trequestId\x12:\n" +
@@ -542,12 +628,16 @@ const file_proofrelay_v1_wallet_proto_rawDesc = "" +
 	"\x05watch\x18\x03 \x01(\v2&.proofrelay.v1.WatchTransactionRequestH\x00R\x05watch\x124\n" +
 	"\x06cancel\x18\x04 \x01(\v2\x1a.proofrelay.v1.CancelWatchH\x00R\x06cancel\x12:\n" +
 	"\x06submit\x18\x05 \x01(\v2 .proofrelay.v1.SubmitTransactionH\x00R\x06submit\x12F\n" +
-	"\fget_balances\x18\x06 \x01(\v2!.proofrelay.v1.GetBalancesRequestH\x00R\vgetBalancesB\t\n" +
+	"\fget_balances\x18\x06 \x01(\v2!.proofrelay.v1.GetBalancesRequestH\x00R\vgetBalances\x12I\n" +
+	"\x10list_set_changes\x18\a \x01(\v2\x1d.proofrelay.v1.ListSetChangesH\x00R\x0elistSetChangesB\t\n" +
 	"\arequest\"\r\n" +
-	"\vCancelWatch\"R\n" +
+	"\vCancelWatch\"P\n" +
+	"\x0eListSetChanges\x12\x1b\n" +
+	"\tledger_id\x18\x01 \x01(\tR\bledgerId\x12!\n" +
+	"\fafter_height\x18\x02 \x01(\x04R\vafterHeight\"R\n" +
 	"\x11SubmitTransaction\x12\x1b\n" +
 	"\tledger_id\x18\x01 \x01(\tR\bledgerId\x12 \n" +
-	"\vtransaction\x18\x02 \x01(\fR\vtransaction\"\xbe\x03\n" +
+	"\vtransaction\x18\x02 \x01(\fR\vtransaction\"\x91\x04\n" +
 	"\x0eWalletResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\rR\trequestId\x12\x19\n" +
@@ -556,7 +646,9 @@ const file_proofrelay_v1_wallet_proto_rawDesc = "" +
 	"\x04tips\x18\x04 \x01(\v2\x1e.proofrelay.v1.GetTipsResponseH\x00R\x04tips\x12A\n" +
 	"\x06update\x18\x05 \x01(\v2'.proofrelay.v1.WatchTransactionResponseH\x00R\x06update\x12B\n" +
 	"\rsubmit_result\x18\x06 \x01(\v2\x1b.proofrelay.v1.SubmitResultH\x00R\fsubmitResult\x12@\n" +
-	"\bbalances\x18\a \x01(\v2\".proofrelay.v1.GetBalancesResponseH\x00R\bbalances\x123\n" +
+	"\bbalances\x18\a \x01(\v2\".proofrelay.v1.GetBalancesResponseH\x00R\bbalances\x12Q\n" +
+	"\vset_changes\x18\t \x01(\v2..proofrelay.v1.ListValidatorSetChangesResponseH\x00R\n" +
+	"setChanges\x123\n" +
 	"\aheaders\x18\b \x03(\v2\x19.proofrelay.v1.HeaderSlotR\aheadersB\n" +
 	"\n" +
 	"\bresponse\":\n" +
@@ -581,39 +673,43 @@ func file_proofrelay_v1_wallet_proto_rawDescGZIP() []byte {
 	return file_proofrelay_v1_wallet_proto_rawDescData
 }
 
-var file_proofrelay_v1_wallet_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_proofrelay_v1_wallet_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_proofrelay_v1_wallet_proto_goTypes = []any{
-	(*WalletRequest)(nil),            // 0: proofrelay.v1.WalletRequest
-	(*CancelWatch)(nil),              // 1: proofrelay.v1.CancelWatch
-	(*SubmitTransaction)(nil),        // 2: proofrelay.v1.SubmitTransaction
-	(*WalletResponse)(nil),           // 3: proofrelay.v1.WalletResponse
-	(*HeaderSlot)(nil),               // 4: proofrelay.v1.HeaderSlot
-	(*WalletError)(nil),              // 5: proofrelay.v1.WalletError
-	(*GetTipsRequest)(nil),           // 6: proofrelay.v1.GetTipsRequest
-	(*WatchTransactionRequest)(nil),  // 7: proofrelay.v1.WatchTransactionRequest
-	(*GetBalancesRequest)(nil),       // 8: proofrelay.v1.GetBalancesRequest
-	(*GetTipsResponse)(nil),          // 9: proofrelay.v1.GetTipsResponse
-	(*WatchTransactionResponse)(nil), // 10: proofrelay.v1.WatchTransactionResponse
-	(*SubmitResult)(nil),             // 11: proofrelay.v1.SubmitResult
-	(*GetBalancesResponse)(nil),      // 12: proofrelay.v1.GetBalancesResponse
+	(*WalletRequest)(nil),                   // 0: proofrelay.v1.WalletRequest
+	(*CancelWatch)(nil),                     // 1: proofrelay.v1.CancelWatch
+	(*ListSetChanges)(nil),                  // 2: proofrelay.v1.ListSetChanges
+	(*SubmitTransaction)(nil),               // 3: proofrelay.v1.SubmitTransaction
+	(*WalletResponse)(nil),                  // 4: proofrelay.v1.WalletResponse
+	(*HeaderSlot)(nil),                      // 5: proofrelay.v1.HeaderSlot
+	(*WalletError)(nil),                     // 6: proofrelay.v1.WalletError
+	(*GetTipsRequest)(nil),                  // 7: proofrelay.v1.GetTipsRequest
+	(*WatchTransactionRequest)(nil),         // 8: proofrelay.v1.WatchTransactionRequest
+	(*GetBalancesRequest)(nil),              // 9: proofrelay.v1.GetBalancesRequest
+	(*GetTipsResponse)(nil),                 // 10: proofrelay.v1.GetTipsResponse
+	(*WatchTransactionResponse)(nil),        // 11: proofrelay.v1.WatchTransactionResponse
+	(*SubmitResult)(nil),                    // 12: proofrelay.v1.SubmitResult
+	(*GetBalancesResponse)(nil),             // 13: proofrelay.v1.GetBalancesResponse
+	(*ListValidatorSetChangesResponse)(nil), // 14: proofrelay.v1.ListValidatorSetChangesResponse
 }
 var file_proofrelay_v1_wallet_proto_depIdxs = []int32{
-	6,  // 0: proofrelay.v1.WalletRequest.get_tips:type_name -> proofrelay.v1.GetTipsRequest
-	7,  // 1: proofrelay.v1.WalletRequest.watch:type_name -> proofrelay.v1.WatchTransactionRequest
+	7,  // 0: proofrelay.v1.WalletRequest.get_tips:type_name -> proofrelay.v1.GetTipsRequest
+	8,  // 1: proofrelay.v1.WalletRequest.watch:type_name -> proofrelay.v1.WatchTransactionRequest
 	1,  // 2: proofrelay.v1.WalletRequest.cancel:type_name -> proofrelay.v1.CancelWatch
-	2,  // 3: proofrelay.v1.WalletRequest.submit:type_name -> proofrelay.v1.SubmitTransaction
-	8,  // 4: proofrelay.v1.WalletRequest.get_balances:type_name -> proofrelay.v1.GetBalancesRequest
-	5,  // 5: proofrelay.v1.WalletResponse.error:type_name -> proofrelay.v1.WalletError
-	9,  // 6: proofrelay.v1.WalletResponse.tips:type_name -> proofrelay.v1.GetTipsResponse
-	10, // 7: proofrelay.v1.WalletResponse.update:type_name -> proofrelay.v1.WatchTransactionResponse
-	11, // 8: proofrelay.v1.WalletResponse.submit_result:type_name -> proofrelay.v1.SubmitResult
-	12, // 9: proofrelay.v1.WalletResponse.balances:type_name -> proofrelay.v1.GetBalancesResponse
-	4,  // 10: proofrelay.v1.WalletResponse.headers:type_name -> proofrelay.v1.HeaderSlot
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	3,  // 3: proofrelay.v1.WalletRequest.submit:type_name -> proofrelay.v1.SubmitTransaction
+	9,  // 4: proofrelay.v1.WalletRequest.get_balances:type_name -> proofrelay.v1.GetBalancesRequest
+	2,  // 5: proofrelay.v1.WalletRequest.list_set_changes:type_name -> proofrelay.v1.ListSetChanges
+	6,  // 6: proofrelay.v1.WalletResponse.error:type_name -> proofrelay.v1.WalletError
+	10, // 7: proofrelay.v1.WalletResponse.tips:type_name -> proofrelay.v1.GetTipsResponse
+	11, // 8: proofrelay.v1.WalletResponse.update:type_name -> proofrelay.v1.WatchTransactionResponse
+	12, // 9: proofrelay.v1.WalletResponse.submit_result:type_name -> proofrelay.v1.SubmitResult
+	13, // 10: proofrelay.v1.WalletResponse.balances:type_name -> proofrelay.v1.GetBalancesResponse
+	14, // 11: proofrelay.v1.WalletResponse.set_changes:type_name -> proofrelay.v1.ListValidatorSetChangesResponse
+	5,  // 12: proofrelay.v1.WalletResponse.headers:type_name -> proofrelay.v1.HeaderSlot
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_proofrelay_v1_wallet_proto_init() }
@@ -629,13 +725,15 @@ func file_proofrelay_v1_wallet_proto_init() {
 		(*WalletRequest_Cancel)(nil),
 		(*WalletRequest_Submit)(nil),
 		(*WalletRequest_GetBalances)(nil),
+		(*WalletRequest_ListSetChanges)(nil),
 	}
-	file_proofrelay_v1_wallet_proto_msgTypes[3].OneofWrappers = []any{
+	file_proofrelay_v1_wallet_proto_msgTypes[4].OneofWrappers = []any{
 		(*WalletResponse_Error)(nil),
 		(*WalletResponse_Tips)(nil),
 		(*WalletResponse_Update)(nil),
 		(*WalletResponse_SubmitResult)(nil),
 		(*WalletResponse_Balances)(nil),
+		(*WalletResponse_SetChanges)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -643,7 +741,7 @@ func file_proofrelay_v1_wallet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proofrelay_v1_wallet_proto_rawDesc), len(file_proofrelay_v1_wallet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -32,8 +32,10 @@ func (s *socket) startRequest(request *proofrelayv1.WalletRequest) error {
 		answerRequest(s, requestID, body.Submit, s.submitTransaction)
 	case *proofrelayv1.WalletRequest_GetBalances:
 		answerRequest(s, requestID, body.GetBalances, s.getBalances)
+	case *proofrelayv1.WalletRequest_ListSetChanges:
+		answerRequest(s, requestID, body.ListSetChanges, s.listSetChanges)
 	default:
-		return protocol.Rejectf(protocol.CodeInvalidField, "request", "", "expected get_tips, watch, cancel, submit or get_balances")
+		return protocol.Rejectf(protocol.CodeInvalidField, "request", "", "expected get_tips, watch, cancel, submit, get_balances or list_set_changes")
 	}
 	return nil
 }

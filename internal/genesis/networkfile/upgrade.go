@@ -4,45 +4,47 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"syscall"
 
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/fileio/tomlfile"
 	"github.com/proofrelay/proofrelay/internal/genesis"
-	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// Upgrade passes the network file at path to addID, and replaces the file atomically if that added an ID.
-func Upgrade(path string, addID func(network *client.Network) error) (networkID protocol.Hash, err error) {
+// Update passes the network file at path to edit, and replaces the file atomically if that changed it.
+func Update(path string, edit func(network *client.Network) error) (*client.Network, error) {
 	// LoadNetwork resolves a relative path, which the file must keep as it is written.
 	var written client.Network
 	if err := tomlfile.Load(path, &written); err != nil {
-		return networkID, err
+		return nil, err
 	}
 	network, err := client.LoadNetwork(path)
 	if err != nil {
-		return networkID, err
+		return nil, err
 	}
-	if err := addID(network); err != nil || network.NetworkID == written.NetworkID {
-		return network.NetworkID, err
+	if err := edit(network); err != nil {
+		return nil, err
 	}
-	network.CertificateAuthorityFile = written.CertificateAuthorityFile
+	if network.CertificateAuthorityFile = written.CertificateAuthorityFile; reflect.DeepEqual(network, &written) {
+		return network, nil
+	}
 	if path, err = filepath.EvalSymlinks(path); err != nil {
-		return networkID, err
+		return nil, err
 	}
 	info, err := os.Stat(path)
 	if err != nil {
-		return networkID, err
+		return nil, err
 	}
 	if err := network.Save(path); err != nil {
-		return networkID, err
+		return nil, err
 	}
 	// Services of other users may have to read the new file. Under another owner, the old mode could exclude them.
 	if owner, ok := info.Sys().(*syscall.Stat_t); ok && os.Chown(path, int(owner.Uid), int(owner.Gid)) == nil {
 		err = os.Chmod(path, info.Mode().Perm())
 	}
-	return network.NetworkID, err
+	return network, err
 }
 
 // AddGenesisID gives network the ID of document, unless document is the genesis of another network. It

@@ -42,7 +42,7 @@ func TestUpgradeAddsOnlyTheIDOfTheMatchingGenesis(t *testing.T) {
 		require.NoError(t, os.Chown(created.NetworkPath(), -1, groupID))
 	}
 	upgradeWith := func(document genesis.Genesis) error {
-		_, err := networkfile.Upgrade(created.NetworkPath(), func(network *client.Network) error {
+		_, err := networkfile.Update(created.NetworkPath(), func(network *client.Network) error {
 			return networkfile.AddGenesisID(network, &document)
 		})
 		return err

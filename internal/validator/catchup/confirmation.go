@@ -130,7 +130,7 @@ func (c *confirmer) requestClaim(ctx context.Context, peerIndex int, height uint
 func (c *confirmer) confirmHeader(
 	ctx context.Context, header *lightclient.Header, responses peersync.StatusResponses, localHeight uint64,
 ) error {
-	noChanges := func(func(*lightclient.Header, error) bool) {} // requestClaim has learned them.
+	var noChanges trust.SetChanges // requestClaim has learned them.
 	if current, found := c.confirmCurrentSet(ctx, responses, localHeight); found && c.tracker.HasHonestSigner(header, current, noChanges) {
 		return nil
 	}
