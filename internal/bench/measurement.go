@@ -24,6 +24,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/bench/relaystats"
 	"github.com/proofrelay/proofrelay/internal/bench/report"
 	"github.com/proofrelay/proofrelay/internal/bench/scenario"
+	"github.com/proofrelay/proofrelay/internal/bench/setchange"
 	"github.com/proofrelay/proofrelay/internal/bench/tracker"
 	"github.com/proofrelay/proofrelay/internal/bench/violation"
 	"github.com/proofrelay/proofrelay/internal/bench/wallet"
@@ -79,6 +80,7 @@ type measurement struct {
 	tracker    *tracker.Tracker
 	background sync.WaitGroup
 	wallets    *wallet.Pool
+	setChanges setchange.Observer
 	generator  *load.Generator
 
 	// The components below examine the whole network, so only the first shard has them. monitor also
@@ -131,6 +133,7 @@ func (m *measurement) startObservers(ctx context.Context, abort context.CancelCa
 		}
 		return m.tracker.ConsumeBlock(ctx, block)
 	})
+	m.follower.AddConsumer(m.setChanges.ConsumeBlock)
 	m.generator = load.NewGenerator(ctx, load.Options{
 		Scenario: m.plan.Scenario, Workload: m.plan.Workload, Accounts: m.accounts, MinimumFee: m.fee, IsNewNetwork: m.isOnlySender,
 		Ledgers: m.loadClient.Ledgers(), Follower: m.follower, Tracker: m.tracker, Wallets: m.wallets,
@@ -198,7 +201,7 @@ func (m *measurement) applyLoad(ctx context.Context) error {
 	return nil
 }
 
-// prepareLedgers catches up with both ledgers and prepares the scenario's channels.
+// prepareLedgers catches up with both ledgers and prepares the scenario's validator sets and channels.
 func (m *measurement) prepareLedgers(ctx context.Context) error {
 	startupCtx, cancelStartup := context.WithTimeout(ctx, preparationTimeout)
 	defer cancelStartup()
@@ -210,6 +213,9 @@ func (m *measurement) prepareLedgers(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+	}
+	if err := m.changeValidatorSets(ctx); err != nil {
+		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, channelTimeout)
 	defer cancel()

@@ -45,11 +45,15 @@ func (m *measurement) recordTransfers(outcome tracker.Result) {
 		if len(group.CreditLatency) > 0 {
 			report.GetOrCreate(result.CreditLatency, sourceID).AddSamples(group.CreditLatency)
 		}
+		if len(group.RefundLatency) > 0 {
+			report.GetOrCreate(result.RefundLatency, sourceID).AddSamples(group.RefundLatency)
+		}
 		if name := m.plan.Workload.PhaseNames[key.PhaseIndex]; name != "" {
 			phase := report.GetOrCreate(result.Phases, name)
 			phase.Add(counts)
 			phase.MissedSlots += group.MissedSlots
 			phase.CreditLatency.AddSamples(group.CreditLatency)
+			phase.RefundLatency.AddSamples(group.RefundLatency)
 		}
 	}
 	if wallets := outcome.Wallets; m.plan.Workload.UsesWallets {

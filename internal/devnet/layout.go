@@ -99,7 +99,7 @@ func (l *layout) writeKeyFile(name, path string) (protocol.PublicKey, error) {
 
 func (l *layout) addValidators() error {
 	for _, ledger := range l.options.Ledgers {
-		for index := range ledger.ValidatorCount {
+		for index := range ledger.ValidatorCount + ledger.SpareValidatorCount {
 			host := selectHost(ledger.Hosts, index)
 			name := fmt.Sprintf("%s/%s/%d", ledger.ID, RoleValidator, index)
 			publicKey, err := l.writeKeyFile(name, l.devnet.resolvePath(name, keyFileNames[RoleValidator]))
@@ -181,6 +181,7 @@ func (l *layout) describeLedger(options LedgerOptions, demoAddresses []protocol.
 	for _, process := range l.devnet.ListValidators(options.ID) {
 		ledger.Validators = append(ledger.Validators, launch.Validator{
 			Validator:        protocol.Validator{PublicKey: process.PublicKey, Power: 1},
+			IsSpare:          process.Index >= options.ValidatorCount,
 			Server:           describeServer(process),
 			ConsensusAddress: process.ConsensusAddress,
 			PeerAddress:      process.PeerAddress,

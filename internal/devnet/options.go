@@ -94,6 +94,8 @@ type LedgerOptions struct {
 	BlockInterval  time.Duration
 	Denoms         []string
 	ValidatorCount int
+	// SpareValidatorCount further validators run and follow the ledger, but are not in the genesis set.
+	SpareValidatorCount int
 	// Limits is nil for the defaults.
 	Limits *protocol.LedgerLimits
 	// FlowLimits need a genesis of version 4.
@@ -134,8 +136,10 @@ func (o *Options) SetValidatorCount(count int) {
 
 // CountPorts returns how many ports the devnet uses: one per listener of each process.
 func (o *Options) CountPorts() int {
-	count := portsPerValidator * (o.Ledgers[0].ValidatorCount + o.Ledgers[1].ValidatorCount)
-	count += portsPerGateway * o.GatewayCount
+	count := portsPerGateway * o.GatewayCount
+	for _, ledger := range o.Ledgers {
+		count += portsPerValidator * (ledger.ValidatorCount + ledger.SpareValidatorCount)
+	}
 	if o.HasRelayListeners {
 		count += o.GatewayCount
 	}

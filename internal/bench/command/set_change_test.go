@@ -47,3 +47,15 @@ func TestFeeCheckFollowsAChangeOfVotingPower(t *testing.T) {
 
 	run.requireExit(exitPassed)
 }
+
+func TestWalletsUseOneConnectionAfterSetChanges(t *testing.T) {
+	w := newWorkspace(t, `"gateways": 3, "validator_set_changes": 11, "validators": {"osprey": 2},
+		"load": [{"source": "kestrel", "rate": 20, "duration_s": 2, "client": "wallet"}]`)
+	w.startCommand(runCommandLine + " --dir devnet").requireExit(exitPassed)
+	wallets := w.loadReport("report.json").Wallet
+	require.Positive(t, wallets.Completed)
+	require.Zero(t, wallets.Failed)
+	// A second connection for the changes would give 2, and the 22 changes since the genesis over 30 kB.
+	require.Less(t, wallets.ConnectionsPerTransfer, 2.0)
+	require.Less(t, wallets.BytesPerTransfer/wallets.ConnectionsPerTransfer, 25_000.0)
+}

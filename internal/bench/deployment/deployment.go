@@ -19,6 +19,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/bench/accounts"
 	"github.com/proofrelay/proofrelay/internal/bench/link"
 	"github.com/proofrelay/proofrelay/internal/bench/scenario"
+	"github.com/proofrelay/proofrelay/internal/bench/setchange"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/internal/genesis"
 	"github.com/proofrelay/proofrelay/internal/ledger/paymentlog"
@@ -76,6 +77,7 @@ func buildLayout(definition *scenario.Scenario) devnet.Options {
 	for index := range layout.Ledgers {
 		ledger := &layout.Ledgers[index]
 		ledger.ValidatorCount = definition.Validators[ledger.ID]
+		ledger.SpareValidatorCount = setchange.CountSpareValidators(definition.ValidatorSetChanges)
 		if definition.InitialPaymentIDs > 0 {
 			ledger.PaymentKeys = generatePaymentKeys(definition.InitialPaymentIDs)
 		}

@@ -75,11 +75,15 @@ func (r *Report) addShard(shard *Report) {
 	for ledgerID, latency := range shard.SaveLatency {
 		GetOrCreate(r.SaveLatency, ledgerID).AddSamples(latency.Histogram)
 	}
+	for ledgerID, latency := range shard.RefundLatency {
+		GetOrCreate(r.RefundLatency, ledgerID).AddSamples(latency.Histogram)
+	}
 	for name, phase := range shard.Phases {
 		merged := GetOrCreate(r.Phases, name)
 		merged.Add(phase.Counts)
 		merged.MissedSlots += phase.MissedSlots
 		merged.CreditLatency.AddSamples(phase.CreditLatency.Histogram)
+		merged.RefundLatency.AddSamples(phase.RefundLatency.Histogram)
 	}
 	for ledgerID, count := range shard.RefundedBySource {
 		r.RefundedBySource[ledgerID] += count

@@ -52,6 +52,7 @@ type Report struct {
 	SavedRate           float64             `json:"saved_per_s"`
 	CreditLatency       map[string]*Latency `json:"credit_latency_s" keys:"ledger"`
 	SaveLatency         map[string]*Latency `json:"save_latency_s" keys:"ledger"`
+	RefundLatency       map[string]*Latency `json:"refund_latency_s" keys:"ledger"`
 	Phases              map[string]*Phase   `json:"phases,omitempty" keys:"phase"`
 	MissedSlots         uint64              `json:"missed_slots"`
 	MissedSlotsBySource map[string]uint64   `json:"missed_slots_by_source" keys:"ledger"`
@@ -104,6 +105,7 @@ type Counts struct {
 type Phase struct {
 	Counts
 	CreditLatency Latency `json:"credit_latency_s,omitzero"`
+	RefundLatency Latency `json:"refund_latency_s,omitzero"`
 	MissedSlots   uint64  `json:"missed_slots"`
 }
 
@@ -166,7 +168,8 @@ type Upgrade struct {
 func New() *Report {
 	return &Report{
 		Version: FormatVersion, Violations: []violation.Violation{}, RejectedByReason: map[string]uint64{}, BlockIntervals: map[string]float64{},
-		CreditLatency: map[string]*Latency{}, SaveLatency: map[string]*Latency{}, Phases: map[string]*Phase{},
+		CreditLatency: map[string]*Latency{}, SaveLatency: map[string]*Latency{}, RefundLatency: map[string]*Latency{},
+		Phases:              map[string]*Phase{},
 		MisbehaviorAttempts: map[string]uint64{}, CustomersAccepted: map[string]uint64{}, MissedSlotsBySource: map[string]uint64{},
 		LoadGenerator:    LoadGenerator{Refusals: map[string]uint64{}},
 		RefundedBySource: map[string]uint64{scenario.Ledgers[0].ID: 0, scenario.Ledgers[1].ID: 0},
@@ -208,13 +211,14 @@ func (r *Report) removeHistograms() {
 	r.LoadGenerator.Lag.Histogram = nil
 	r.LoadGenerator.RequestLatency.Histogram = nil
 	r.LoadGenerator.OverloadLatency.Histogram = nil
-	for _, latencies := range []map[string]*Latency{r.CreditLatency, r.SaveLatency} {
+	for _, latencies := range []map[string]*Latency{r.CreditLatency, r.SaveLatency, r.RefundLatency} {
 		for _, latency := range latencies {
 			latency.Histogram = nil
 		}
 	}
 	for _, phase := range r.Phases {
 		phase.CreditLatency.Histogram = nil
+		phase.RefundLatency.Histogram = nil
 	}
 }
 

@@ -125,6 +125,9 @@ func (r *Report) summarizeTransfers(addLine func(string, ...any)) {
 		addLine("missed slots: %s; slowest credit: from %s, scheduled at %.2f s, saved %.2f, credited %.2f, verified %.2f",
 			formatEntries(r.MissedSlotsBySource, formatNumber), slowest.Source, slowest.Scheduled, slowest.Saved.Time, slowest.Credited.Time, slowest.Verified)
 	}
+	if len(r.RefundLatency) > 0 {
+		addLine("refund latency s: %s", formatEntries(r.RefundLatency, formatLatency))
+	}
 	if len(r.CreditLatency) > 0 {
 		addLine("credit latency s: %s", formatEntries(r.CreditLatency, formatLatency))
 	}

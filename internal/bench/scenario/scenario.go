@@ -84,6 +84,8 @@ type Scenario struct {
 	// ledger's governance activates version 4.
 	Activations map[string]Seconds `json:"activation_s"`
 
+	// ValidatorSetChanges is the number of changes of each ledger's set before the load.
+	ValidatorSetChanges int `json:"validator_set_changes"`
 	// InitialPaymentIDs is the number of payment IDs of other senders that each ledger's genesis lists as used.
 	InitialPaymentIDs uint64 `json:"initial_payment_ids"`
 	// ValidatorSettings overrides keys of every validator.toml.

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/proofrelay/proofrelay/internal/genesis"
+	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -65,6 +66,7 @@ func (s *Scenario) validate(behaviors Behaviors) error {
 	failures := []error{
 		checkRange("accounts", s.Accounts, 1, maxAccounts),
 		checkRange("initial_payment_ids", s.InitialPaymentIDs, 0, maxPaymentIDs),
+		checkRange("validator_set_changes", s.ValidatorSetChanges, 0, trust.MaxSetChanges),
 		checkRange("drain_s", s.Drain, 0, MaxSeconds),
 		checkLedgerMap("idle_channels", s.IdleChannels, 0, maxChannels),
 		checkLedgerMap("closed_channels", s.ClosedChannels, 0, maxChannels),

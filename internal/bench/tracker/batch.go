@@ -26,8 +26,9 @@ func (s packetState) String() string {
 
 type packet struct {
 	Record
-	id    protocol.Hash
-	state packetState
+	id            protocol.Hash
+	timeoutHeight uint64
+	state         packetState
 }
 
 // batch holds the tracked packets of one batch until all of them are settled.
@@ -79,7 +80,9 @@ func (t *Tracker) applySent(source *direction, block *follower.ObservedBlock, ev
 		case isTracked && packets[index].PacketDigest != DigestPacket(sent):
 			t.violations.Addf("P1", "%s packet %d, saved at height %d as %x, differs from the signed transfer",
 				source.describeBatch(id), index, block.Height(), encoded)
-		case isTracked || !t.isOnlySender:
+		case isTracked:
+			packets[index].timeoutHeight = sent.TimeoutHeight
+		case !t.isOnlySender:
 		case sent.IsCloseMarker() || slices.Contains(t.otherSenders, sent.Sender):
 			source.mixedBatches[id] = true
 		default:
@@ -178,6 +181,13 @@ func (t *Tracker) applySettled(source *direction, block *follower.ObservedBlock,
 		tracked.unsettledCount--
 	})
 	t.applyTransition(source, block, transition{id, event.Refunded, stateSaved, stateRefunded}, func(entry *packet, group *GroupResult) {
+		if timeoutTime, hasTimedOut := t.directions[1-source.sourceIndex].commitTimes[entry.timeoutHeight]; hasTimedOut {
+			if entry.walletID == 0 {
+				group.RefundLatency.Record(block.SeenAt.Sub(timeoutTime))
+			} else if sender := t.wallets[entry.walletID]; sender != nil {
+				sender.timeoutTime = timeoutTime
+			}
+		}
 		t.recordOutcome(&entry.Record, Outcome{Kind: OutcomeRefunded, Height: block.Height()})
 		group.Refunded++
 		tracked.unsettledCount--

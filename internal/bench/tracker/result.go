@@ -44,6 +44,9 @@ type Group struct {
 type GroupResult struct {
 	Counts
 	SaveLatency, CreditLatency histogram.Histogram
+	// RefundLatency runs from the commit of the destination's block at the timeout height. It omits a refund that
+	// preceded that block, as after the closure of an ordered channel.
+	RefundLatency histogram.Histogram
 	// MissedSlots counts the transfers that were saved after the block in which they were due.
 	MissedSlots uint64
 }

@@ -10,7 +10,8 @@
 //     source has passed its valid_until_height, or a permanent condition excludes it.
 //   - All transactions with one payment ID are one transfer. The first that executes saves it, and the tracker then
 //     expects none of the others.
-//   - A transfer with a final outcome is forgotten, so memory depends only on those in flight.
+//   - A transfer with a final outcome is forgotten, so memory depends only on those in flight and on the
+//     number of blocks.
 package tracker
 
 import (
@@ -109,6 +110,8 @@ type direction struct {
 	mixedBatches map[protocol.BatchID]bool
 	// appliedHeight is the source ledger's latest block of which every event is applied.
 	appliedHeight uint64
+	// commitTimes holds the commit time of each of the source ledger's applied blocks, by height.
+	commitTimes map[uint64]time.Time
 }
 
 func (d *direction) getSourceID() string { return scenario.Ledgers[d.sourceIndex].ID }
@@ -123,7 +126,7 @@ func New(violations *violation.Log, isOnlySender bool, otherSenders ...protocol.
 	for index := range tracker.directions {
 		tracker.directions[index] = direction{
 			sourceIndex: index, unsaved: map[protocol.Hash]*Transfer{},
-			batches: map[protocol.BatchID]*batch{}, mixedBatches: map[protocol.BatchID]bool{},
+			batches: map[protocol.BatchID]*batch{}, mixedBatches: map[protocol.BatchID]bool{}, commitTimes: map[uint64]time.Time{},
 		}
 	}
 	return tracker
@@ -174,6 +177,7 @@ func (t *Tracker) ConsumeBlock(_ context.Context, block *follower.ObservedBlock)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	outgoing.appliedHeight = block.Height()
+	outgoing.commitTimes[block.Height()] = block.CommitTime
 	return nil
 }
 
@@ -230,6 +234,7 @@ func (t *Tracker) Finish(end time.Time) Result {
 		result.Groups[key] = GroupResult{
 			Counts: group.Counts, MissedSlots: group.MissedSlots,
 			SaveLatency: slices.Clone(group.SaveLatency), CreditLatency: slices.Clone(group.CreditLatency),
+			RefundLatency: slices.Clone(group.RefundLatency),
 		}
 	}
 	return result

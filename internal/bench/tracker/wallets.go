@@ -78,6 +78,8 @@ type wallet struct {
 	validUntilHeight uint64
 	// history is nil until a block has credited the transfer.
 	history *History
+	// timeoutTime is when the destination committed the block at the timeout height of a refunded transfer, or zero.
+	timeoutTime time.Time
 }
 
 // AddWallet counts a transfer of packet as offered, and returns the ID of the wallet that must send it.
@@ -179,6 +181,9 @@ func (t *Tracker) validateWalletResult(tracked *wallet) {
 			ID: tracked.transfer.ID, SourceIndex: tracked.sourceIndex, History: tracked.history, ScheduledOffset: tracked.record.Offset,
 			SignedOffset: tracked.signedAt.Sub(t.start), VerifiedOffset: tracked.result.VerifiedAt.Sub(t.start),
 		})
+	}
+	if claimed.Kind == OutcomeRefunded && !tracked.timeoutTime.IsZero() {
+		t.getGroup(tracked.sourceIndex, &tracked.record).RefundLatency.Record(tracked.result.VerifiedAt.Sub(tracked.timeoutTime))
 	}
 	switch {
 	case claimed.Kind == OutcomeRejected && actual.Kind != OutcomeNotIncluded:

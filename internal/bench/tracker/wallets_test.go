@@ -113,3 +113,26 @@ func TestOutcomeThatItsAppliedBlockLacksIsAViolation(t *testing.T) {
 		}
 	}
 }
+
+func TestRefundLatencyStartsAtTheDestinationsBlockOfTheTimeout(t *testing.T) {
+	for name, test := range map[string]struct {
+		f                 *fixture
+		destinationHeight uint64
+		expected          time.Duration
+	}{
+		"batching client":    {newFixture(t), 100, 3 * time.Second},
+		"wallet":             {newWalletFixture(t), 100, 4 * time.Second},
+		"before the timeout": {newFixture(t), 99, 0},
+	} {
+		f := test.f
+		f.saveBatch(2)
+		f.heights[destinationIndex] = test.destinationHeight - 1
+		f.commitBlock(destinationIndex, 11)
+		if test.expected > 0 {
+			f.commitBlock(destinationIndex, 13)
+		}
+		f.settleBatch(0, 0b11)
+		f.RecordWalletResult(1, WalletResult{Outcome: Outcome{Kind: OutcomeRefunded}, VerifiedAt: getTime(15)})
+		require.Equal(t, test.expected, f.Finish(getTime(60)).Groups[Group{}].RefundLatency.GetQuantile(1), name)
+	}
+}

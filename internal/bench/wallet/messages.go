@@ -11,6 +11,7 @@ package wallet
 import (
 	"time"
 
+	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/bench/dialer"
 	"github.com/proofrelay/proofrelay/internal/bench/tracker"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -23,6 +24,8 @@ const WorkerCommand = "wallet-worker"
 type Config struct {
 	// NetworkPath is the wallets' network.toml.
 	NetworkPath string
+	// Checkpoints, if set, refresh that file. They are indexed like its ledgers.
+	Checkpoints []client.LedgerCheckpoint
 	Links       dialer.Links
 	// WalletsPerConnection consecutive wallets of a worker share their connections.
 	WalletsPerConnection int

@@ -75,6 +75,9 @@ func (w *worker) applyConfig(ctx context.Context, message *request) (err error) 
 	if w.network, err = dialer.LoadPublicNetwork(w.config.NetworkPath); err != nil {
 		return err
 	}
+	for index := range w.config.Checkpoints {
+		w.network.Ledgers[index].Checkpoint = &w.config.Checkpoints[index]
+	}
 	w.tlsConfig = &tls.Config{RootCAs: x509.NewCertPool(), MinVersion: tls.VersionTLS13}
 	if path := w.network.CertificateAuthorityFile; path != "" {
 		certificates, err := os.ReadFile(path)

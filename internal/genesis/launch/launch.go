@@ -72,6 +72,8 @@ type Server struct {
 // Validator holds what one operator publishes, and the location of that operator's configuration.
 type Validator struct {
 	protocol.Validator
+	// IsSpare means that the validator is a peer and an endpoint, but not in the genesis set.
+	IsSpare bool
 	Server
 	ConsensusAddress, PeerAddress string
 	// ConfigFile is relative to the network's directory.
@@ -93,7 +95,9 @@ func (n *Network) BuildGenesis() *genesis.Genesis {
 		entry := ledger.Genesis
 		entry.AccountsFile = entry.ID + ".accounts"
 		for _, validator := range ledger.Validators {
-			entry.Validators = append(entry.Validators, validator.Validator)
+			if !validator.IsSpare {
+				entry.Validators = append(entry.Validators, validator.Validator)
+			}
 		}
 		document.Ledgers = append(document.Ledgers, entry)
 	}
