@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"syscall"
 	"testing"
 	"time"
@@ -40,6 +41,7 @@ func TestWalletMessagesWithOperatorKeys(t *testing.T) {
 		connectGateway(url, nil).waitForCoverage(newTestContext(t), t, hasAllHistory)
 	}
 	t.Run("a bare challenge gets a receipt", d.testBareChallenge)
+	t.Run("confirmations replace the proofs of the parameters", d.testConfirmedTips)
 	t.Run("a timely transfer takes a receipt and a result", d.testTimelyTransfer)
 	for _, relayer := range d.ListProcesses(devnet.RoleRelayer) {
 		require.NoError(t, relayer.Stop())
@@ -74,6 +76,25 @@ func (d operatorDevnet) testBareChallenge(t *testing.T) {
 	// A tree of one leaf has that as its root.
 	challengeRoot := protocol.HashLeaf(testChallenge)
 	d.verifyConfirmation(t, trust.HashSubmission(&proofrelayv1.ForwardedSubmission{Challenge: challengeRoot[:]}), tips.GetReceipt().GetConfirmations())
+}
+
+func (d operatorDevnet) testConfirmedTips(t *testing.T) {
+	socket := d.gateway.openSocket(t, "?tips=confirmed")
+	tips := socket.readResponse().GetTips()
+	// The first confirmations can precede the other operator's parameters.
+	for len(tips.GetTips()[0].GetHeader()) > 0 {
+		query := &proofrelayv1.GetTipsRequest{AcceptConfirmations: true}
+		time.Sleep(20 * time.Millisecond)
+		socket.sendRequest(&proofrelayv1.WalletRequest{Request: &proofrelayv1.WalletRequest_GetTips{GetTips: query}})
+		tips = socket.readResponse().GetTips()
+	}
+	confirmation := d.verifyConfirmation(t, protocol.ComputeMerkleRoot(nil), tips.GetConfirmations())
+	require.Len(t, tips.GetTips(), 2)
+	for _, tip := range tips.GetTips() {
+		require.Empty(t, tip.GetParametersProof())
+		hash := sha256.Sum256(tip.GetParameters())
+		require.Equal(t, hash[:], trust.FindTip(confirmation.GetTips(), tip.GetLedgerId()).GetParametersHash())
+	}
 }
 
 // startTransfer submits a transfer as the SDK does.

@@ -71,7 +71,6 @@ func (r *routes) buildHandlers(walletServer, relayServer *apiserver.Server, limi
 	if r.options.ServesOnlyExplorer {
 		return walletServer.Admission.WrapHandler(classes.lookup, page.NewHandler()), http.NotFoundHandler()
 	}
-	r.startTask(gatewayService.Run)
 	origins := apiserver.NewCORSPolicy(r.options.CORSOrigins)
 
 	// handlers knows what each path does, and a router which paths a listener has, and their memory budgets.
@@ -96,6 +95,7 @@ func (r *routes) buildHandlers(walletServer, relayServer *apiserver.Server, limi
 	wallets.mountClass(streamClass, proofrelayv1connect.GatewayServiceWatchTransactionProcedure, rest.EventsPattern)
 
 	r.startOperator(gatewayService, wallets)
+	r.startTask(gatewayService.Run)
 
 	relayers := r.newRouter(relayServer, classes.relayListener, handlers)
 	relayers.mountClass(classes.lookup, "/readyz", proofrelayv1connect.GatewayServiceGetTipsProcedure,

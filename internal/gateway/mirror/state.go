@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"time"
@@ -93,6 +94,8 @@ type Parameters struct {
 	*upstream.StateProof
 	// Decoded comes from the network file at version 1.
 	Decoded *protocol.LedgerParameters
+	// Hash is the SHA-256 of Value, or nil without one.
+	Hash []byte
 }
 
 // GetRecentParameters is GetParameters for a caller that prefers those of the previous block to a delay.
@@ -108,6 +111,14 @@ func (l *Ledger) GetRecentParameters(ctx context.Context) (*Parameters, error) {
 		return fresh, nil
 	}
 	return cached, nil
+}
+
+// GetCachedParameters returns the parameters of the tip or of the block before it, or nil. It sends no query.
+func (l *Ledger) GetCachedParameters() *Parameters {
+	if cached := l.parameters.Load(); cached != nil && cached.Header.Height()+maxParameterLag >= l.Source.GetTipHeight() {
+		return cached
+	}
+	return nil
 }
 
 // HasTipParameters reports whether GetRecentParameters would return without a query.
@@ -139,6 +150,10 @@ func (l *Ledger) GetParameters(ctx context.Context, minHeight uint64) (*Paramete
 		}
 	} else if parameters.Decoded, err = protocol.DecodeLedgerParameters(proven.Value); err != nil {
 		return nil, err
+	}
+	if proven.Value != nil {
+		hash := sha256.Sum256(proven.Value)
+		parameters.Hash = hash[:]
 	}
 	l.parameters.Store(parameters)
 	return parameters, nil

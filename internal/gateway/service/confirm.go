@@ -90,7 +90,11 @@ func submitForwarded(ctx context.Context, ledger *mirror.Ledger, transactions []
 func (g *Gateway) ListClaimedTips() (tips []*proofrelayv1.LedgerTip) {
 	for _, ledger := range g.ledgers {
 		if header := ledger.Source.GetTipHeader(); header != nil && ledger.Follower.CheckCurrent() == nil {
-			tips = append(tips, describeHeader(ledger, header))
+			tip := describeHeader(ledger, header)
+			if parameters := ledger.GetCachedParameters(); parameters != nil {
+				tip.ParametersHash = parameters.Hash
+			}
+			tips = append(tips, tip)
 		}
 	}
 	return tips

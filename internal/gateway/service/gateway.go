@@ -23,7 +23,7 @@ import (
 
 // Gateway implements proofrelay.v1.GatewayService.
 type Gateway struct {
-	// Operator is nil without an operator key. It must be set before the first request.
+	// Operator is nil without an operator key. It must be set before Run and the first request.
 	Operator *operator.Operator
 
 	ledgers   mirror.Pair

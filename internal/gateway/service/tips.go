@@ -1,17 +1,23 @@
 package service
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"time"
 
 	"connectrpc.com/connect"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/bootclock"
 	"github.com/proofrelay/proofrelay/internal/gateway/mirror"
 	"github.com/proofrelay/proofrelay/internal/gateway/upstream"
 	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/protocol"
 )
+
+// confirmationMargin is how much longer confirmations must stay fresh, for the network and a wallet's clock error.
+const confirmationMargin = 2 * time.Second
 
 // GetTips implements GatewayService.
 func (g *Gateway) GetTips(
@@ -33,6 +39,9 @@ func (g *Gateway) DescribeTips(ctx context.Context, query *proofrelayv1.GetTipsR
 		if _, err := g.ledgers.GetLedger(ledgerID); err != nil {
 			return nil, err
 		}
+	}
+	if confirmed := g.describeConfirmedTips(query); confirmed != nil {
+		return confirmed, nil
 	}
 	response := new(proofrelayv1.GetTipsResponse)
 	if g.Operator != nil && len(query.GetChallenge()) > 0 {
@@ -58,6 +67,39 @@ func (g *Gateway) DescribeTips(ctx context.Context, query *proofrelayv1.GetTipsR
 	return response, nil
 }
 
+// describeConfirmedTips returns the parameters without proofs, or nil unless query accepts that and other operators'
+// fresh confirmations agree with both tips.
+func (g *Gateway) describeConfirmedTips(query *proofrelayv1.GetTipsRequest) *proofrelayv1.GetTipsResponse {
+	if g.Operator == nil || !query.GetAcceptConfirmations() || query.GetOmitProofs() || needsRequest(query) {
+		return nil
+	}
+	response := &proofrelayv1.GetTipsResponse{Confirmations: g.Operator.GetTipConfirmations()}
+	arrivalTime := time.Now().Add(confirmationMargin)
+	for _, ledger := range g.ledgers {
+		header, parameters := ledger.Source.GetTipHeader(), ledger.GetCachedParameters()
+		if len(response.Confirmations) == 0 || header == nil || parameters == nil || parameters.Hash == nil || ledger.Follower.CheckCurrent() != nil {
+			return nil
+		}
+		tip := describeHeader(ledger, header)
+		for _, confirmation := range response.Confirmations {
+			if !trust.SupportsClaim(confirmation, ledger.ID(), trust.ConvertTip(tip, bootclock.Time{}), arrivalTime) ||
+				!bytes.Equal(trust.FindTip(confirmation.GetTips(), ledger.ID()).GetParametersHash(), parameters.Hash) {
+				return nil
+			}
+		}
+		if needsProofs(query, ledger) {
+			tip.Parameters = parameters.Value
+		}
+		response.Tips = append(response.Tips, tip)
+	}
+	return response
+}
+
+// needsRequest reports whether the answer to query waits for other operators or for an upstream, whatever is cached.
+func needsRequest(query *proofrelayv1.GetTipsRequest) bool {
+	return query.GetUpgradeLedgerId() != "" || len(query.GetChallenge()) > 0
+}
+
 // HasTips reports whether DescribeTips would answer query without a request of its own.
 func (g *Gateway) HasTips(query *proofrelayv1.GetTipsRequest) bool {
 	for _, ledger := range g.ledgers {
@@ -65,7 +107,15 @@ func (g *Gateway) HasTips(query *proofrelayv1.GetTipsRequest) bool {
 			return false
 		}
 	}
-	return query.GetUpgradeLedgerId() == "" && len(query.GetChallenge()) == 0
+	return !needsRequest(query)
+}
+
+// renewParameters keeps the parameters that this operator signs at the tip of ledger, until ctx ends.
+func renewParameters(ctx context.Context, ledger *mirror.Ledger) {
+	forEachBlock(ctx, ledger, func() {
+		// After a failure, the next block or a wallet's request tries again.
+		_, _ = ledger.GetParameters(ctx, ledger.Source.GetTipHeight())
+	})
 }
 
 func needsProofs(query *proofrelayv1.GetTipsRequest, ledger *mirror.Ledger) bool {

@@ -48,7 +48,10 @@ func (g *Gateway) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	for _, ledger := range g.ledgers {
-		tasks.Go(func() { g.announceBlocks(ctx, ledger) })
+		tasks.Go(func() { forEachBlock(ctx, ledger, func() { g.evidenceUpdates.NotifySubscribers(ledger) }) })
+		if g.Operator != nil {
+			tasks.Go(func() { renewParameters(ctx, ledger) })
+		}
 	}
 	for poll.Sleep(ctx, progressCheckInterval) == nil {
 		g.batchProofs.removeObsolete()
@@ -60,11 +63,11 @@ func (g *Gateway) Run(ctx context.Context) {
 	}
 }
 
-// announceBlocks wakes the watches that wait for better evidence about ledger, until ctx ends.
-func (g *Gateway) announceBlocks(ctx context.Context, ledger *mirror.Ledger) {
+// forEachBlock calls handle at once and after each new block of ledger, until ctx ends. It skips blocks during a call.
+func forEachBlock(ctx context.Context, ledger *mirror.Ledger, handle func()) {
 	for ctx.Err() == nil {
 		_, replaced := ledger.WatchHeight()
-		g.evidenceUpdates.NotifySubscribers(ledger)
+		handle()
 		select {
 		case <-replaced:
 		case <-ctx.Done():

@@ -49,8 +49,8 @@ func newSocket(ctx context.Context, handler *Handler, output *outbox, query url.
 }
 
 func checkQuery(query url.Values) error {
-	if tips := query.Get("tips"); !slices.Contains([]string{"", "proofs", "claims"}, tips) {
-		return protocol.Rejectf(protocol.CodeInvalidField, "tips", tips, "expected proofs or claims")
+	if tips := query.Get("tips"); !slices.Contains([]string{"", "proofs", "claims", "confirmed"}, tips) {
+		return protocol.Rejectf(protocol.CodeInvalidField, "tips", tips, "expected proofs, claims or confirmed")
 	}
 	if headers := query.Get("headers"); headers != "" && headers != "slots" {
 		return protocol.Rejectf(protocol.CodeInvalidField, "headers", headers, "expected slots, or no value for whole headers")
@@ -65,7 +65,8 @@ func checkQuery(query url.Values) error {
 func (s *socket) answerQuery(query url.Values) {
 	if tips := query.Get("tips"); tips != "" {
 		response, err := s.getTips(&proofrelayv1.GetTipsRequest{
-			OmitProofs: tips == "claims", UpgradeLedgerId: query.Get("upgrade"), ProofLedgerId: query.Get("ledger"),
+			OmitProofs: tips == "claims", AcceptConfirmations: tips == "confirmed",
+			UpgradeLedgerId: query.Get("upgrade"), ProofLedgerId: query.Get("ledger"),
 		})
 		s.sendResult(0, response, err)
 	}
