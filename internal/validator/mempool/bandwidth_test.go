@@ -17,13 +17,15 @@ import (
 // diskFixture is a pool on a fake clock whose disk sustains sustainedRate transactions per second.
 type diskFixture struct {
 	*Pool
+	transfers     [][]byte
 	sustainedRate atomic.Int64
 	probeCount    atomic.Int64
 	verifiedCount atomic.Uint64
 }
 
 func runWithDisk(t *testing.T, sustainedRate int64, test func(t *testing.T, f *diskFixture)) {
-	f := &diskFixture{Pool: newCluster(t, 1, 0).pools[0]}
+	c := newCluster(t, 1, 0)
+	f := &diskFixture{Pool: c.pools[0], transfers: c.signTransfers(0, 1, 1)}
 	f.sustainedRate.Store(sustainedRate)
 	f.options.WriteDiskProbe = func(byteCount int) error {
 		f.probeCount.Add(1)
@@ -58,7 +60,7 @@ func TestSlowDiskLimitsTheRateBeforeAnyBlock(t *testing.T) {
 		f.applyLoad(20_000, 1500*time.Millisecond)
 		require.InDelta(t, 10_000, f.getRateLimit(), 1)
 		chargeLightSenders(f.Pool, 2*minCapacity)
-		_, err := f.Submit(testAddress, nil)
+		_, err := f.Submit(testAddress, f.transfers)
 		require.ErrorContains(t, err, "disk limit")
 
 		f.sustainedRate.Store(100_000)

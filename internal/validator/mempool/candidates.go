@@ -9,12 +9,12 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// ListCandidates seals the open bundle and returns the bundles for a proposal, in order. It leaves out those with
+// ListCandidates seals the open bundles and returns the bundles for a proposal, in order. It leaves out those with
 // which too many voters would reject the proposal.
 func (p *Pool) ListCandidates() (candidates []*ledger.Bundle) {
 	p.lockAtTip()
-	unstored := p.sealOpenBundle(nil)
-	for _, pooled := range p.limitUnexpectedBytes(p.sortFairly()) {
+	unstored := p.sealOpenBundles(nil)
+	for _, pooled := range p.limitUnexpectedBytes(p.sortCandidates()) {
 		candidates = append(candidates, pooled.bundle)
 		if pooled.isTrimmed {
 			unstored = append(unstored, pooled.bundle)
@@ -23,23 +23,6 @@ func (p *Pool) ListCandidates() (candidates []*ledger.Bundle) {
 	p.mutex.Unlock()
 	p.storeBundles(unstored) // Voters fetch the bodies of a proposal from the store.
 	return candidates
-}
-
-// sortFairly returns the entries in rounds of one from each origin, so that no origin can crowd the others out of a
-// full block. A governance operation comes first, and an entry follows its predecessors. It requires p.mutex.
-func (p *Pool) sortFairly() []*entry {
-	roundCounts := make(map[*origin]int, len(p.origins))
-	for _, pooled := range p.queue {
-		pooled.round = roundCounts[pooled.origin]
-		roundCounts[pooled.origin]++
-		if isGovernanceBundle(pooled.transactions) && p.reservations.findHolder(pooled.transactions[0].ID) == pooled {
-			pooled.round = -1
-		}
-		for predecessor := range pooled.predecessors {
-			pooled.round = max(pooled.round, predecessor.round)
-		}
-	}
-	return slices.SortedStableFunc(slices.Values(p.queue), func(left, right *entry) int { return left.round - right.round })
 }
 
 // voter is what another validator would count in a proposal, according to its inventory.

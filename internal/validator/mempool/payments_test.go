@@ -37,10 +37,11 @@ func TestPoolAdmitsOneReplacementOfAPaymentPerBlock(t *testing.T) {
 		c.submit(pool, c.signPayment("17", 5, 1), c.signPayment("17", 5, 2), c.SignPayment(0, "17", c.BuildCancel())))
 
 	c.finalizeBlock()
-	require.Equal(t, []protocol.Code{pending, ""}, c.submit(pool, c.signPayment("17", 5, 1), c.SignPayment(0, "17", c.BuildCancel())))
+	cancel := c.SignPayment(0, "17", c.BuildCancel())
+	require.Equal(t, []protocol.Code{pending, ""}, c.submit(pool, c.signPayment("17", 5, 1), cancel))
 
 	require.Len(t, c.finalizeBlock(pool.ListCandidates()...).PaymentRecords, 2)
-	require.Equal(t, []protocol.Code{"", protocol.CodePaymentIDUsed}, c.submit(pool, first, c.signPayment("17", 5, 9)))
+	require.Equal(t, []protocol.Code{"", protocol.CodePaymentIDUsed}, c.submit(pool, cancel, first))
 	require.Zero(t, getSenderFailures(pool))
 }
 

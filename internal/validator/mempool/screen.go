@@ -9,7 +9,7 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// beginSubmission refuses a request of which no transaction could be admitted, before it is parsed.
+// beginSubmission refuses a request that the signature backlog or its address does not admit, before it is parsed.
 // Otherwise it counts request toward the backlog, and returns the state to check it against.
 func (p *Pool) beginSubmission(request *submission) (*ledger.State, error) {
 	if err := p.checkReady(); err != nil {
@@ -57,10 +57,6 @@ func (p *Pool) checkRequest(request *submission) *OverloadError {
 	clients := &p.limits.clients
 	if delay := clients.getPenaltyDelay(now, request.clientAddress); delay > 0 {
 		return newOverloadError("invalid_signatures", delay)
-	}
-	meter := p.limits.shares.MeterRequest(now, request.clientAddress)
-	if overload := p.checkOverload(request, &meter, meter.GetLevel(0)); overload != nil && !request.hasGovernance {
-		return overload
 	}
 	backlog := 0
 	for _, source := range p.origins {
@@ -111,23 +107,32 @@ func (p *Pool) screenTransactions(request *submission) {
 }
 
 // findRefusedSenders decides once per sender, because admitting only some of a sender's transactions
-// could leave a gap in its account sequences.
+// could leave a gap in its account sequences. The sender has the lowest fee class of its transactions in request.
 func (p *Pool) findRefusedSenders(request *submission, meter *shedding.Meter) map[protocol.Address]*OverloadError {
 	now := p.limits.now()
 	p.limits.senderFailures.AdvanceTime(now)
-	isOverloaded := p.checkOverload(request, meter, meter.GetLevel(math.MaxInt)) != nil
+	isOverloaded := p.checkOverload(request, meter, meter.GetLevel(math.MaxInt, 0)) != nil
 	refusals := make(map[protocol.Address]*OverloadError)
-	weights := make(map[protocol.Address]int)
+	type demand struct {
+		weight   int
+		feeClass protocol.FeeClass
+	}
+	demands := make(map[protocol.Address]demand)
 	for index := range request.transactions {
 		transaction := &request.transactions[index]
 		sender := transaction.Sender
 		// Governance has limits of its own, on approvals and on pooled operations, which customers cannot use up.
 		if isOverloaded && transaction.Kind != protocol.OperationGovernance {
-			weights[sender] += p.reservations.limits.WeighTransaction(transaction)
+			feeClass := p.reservations.getEffectiveFeeClass(transaction)
+			earlier, isRepeated := demands[sender]
+			if isRepeated {
+				feeClass = min(feeClass, earlier.feeClass)
+			}
+			demands[sender] = demand{earlier.weight + p.reservations.limits.WeighTransaction(transaction), feeClass}
 		}
 		switch {
 		case refusals[sender] != nil:
-		case p.isLikelyToFail(sender) && meter.GetLevel(meter.GetSenderWeight(sender)).IsHeavy():
+		case p.isLikelyToFail(sender) && meter.GetLevel(meter.GetSenderWeight(sender), 0).IsHeavy():
 			refusals[sender] = newOverloadError("sender_failures", p.options.Schedule.BlockInterval)
 		// A gateway forwards only valid signatures, so none of its clients can use up its quota without a quorum's approval.
 		case request.approvalIDs[transaction.ID]:
@@ -136,8 +141,9 @@ func (p *Pool) findRefusedSenders(request *submission, meter *shedding.Meter) ma
 			}
 		}
 	}
-	for sender, weight := range weights {
-		if overload := p.checkOverload(request, meter, meter.GetLevel(meter.GetSenderWeight(sender)+weight)); overload != nil {
+	for sender, offered := range demands {
+		level := meter.GetLevel(meter.GetSenderWeight(sender)+offered.weight, offered.feeClass)
+		if overload := p.checkOverload(request, meter, level); overload != nil {
 			refusals[sender] = overload
 		}
 	}

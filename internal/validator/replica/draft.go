@@ -20,6 +20,11 @@ const maxDraftLead = 500 * time.Millisecond
 // rate. After a failed round, a proposer that took the whole pool would time out too, with a larger block.
 const maxStepTransactions = 500_000
 
+// A cancel, a speed-up or a higher fee can arrive after the draft has executed what it must precede. The proposer then
+// starts the draft again, at its last step and, for a later arrival, at the slot. Any customer can cause that, so it
+// applies only up to maxRestartedTransactions, which take the proposer and the voters about 0.15 s each.
+const maxRestartedTransactions = 131_072
+
 // draft is the local validator's next proposal, to which it adds bundles during the slot.
 type draft struct {
 	parent  *ledger.State
@@ -29,6 +34,8 @@ type draft struct {
 	// includedCount counts the bundles of the block, and transactionCount their transactions.
 	includedCount    int
 	transactionCount int
+	// isOvertaken is set once a candidate had to precede one of consumed.
+	isOvertaken bool
 }
 
 func (d *draft) omitConsumed(candidates []*ledger.Bundle) []*ledger.Bundle {
@@ -82,11 +89,25 @@ func (s *draftSlot) openDraft(parent *ledger.State) *draft {
 	return s.current
 }
 
+// checkDraft is openDraft after a comparison with mempool. If canRestart is set, it replaces an overtaken draft by an
+// empty one. It requires s.mutex.
+func (s *draftSlot) checkDraft(parent *ledger.State, mempool Mempool, canRestart bool) *draft {
+	current := s.openDraft(parent)
+	if len(current.consumed) == 0 || current.transactionCount > maxRestartedTransactions {
+		return current
+	}
+	current.isOvertaken = current.isOvertaken || mempool.IsDraftOvertaken(current.consumed)
+	if current.isOvertaken && canRestart {
+		s.current = nil
+	}
+	return s.openDraft(parent)
+}
+
 // takeDraft ends the drafting on top of parent, and gives the result to the caller.
-func (s *draftSlot) takeDraft(parent *ledger.State) *draft {
+func (s *draftSlot) takeDraft(parent *ledger.State, mempool Mempool) *draft {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	taken := s.openDraft(parent)
+	taken := s.checkDraft(parent, mempool, true)
 	s.current = nil
 	s.closedHeight = parent.Height() + 1
 	return taken
@@ -130,8 +151,10 @@ func (r *Replica) extendDraft(parent *ledger.State, isLastStep bool) {
 		parent.Height() < r.drafts.closedHeight {
 		return
 	}
-	current := r.drafts.openDraft(parent)
-	candidates := current.selectForStep(r.options.Mempool.ListCandidates())
+	// The candidates are listed first, so that the draft is compared with all of them.
+	candidates := r.options.Mempool.ListCandidates()
+	current := r.drafts.checkDraft(parent, r.options.Mempool, isLastStep)
+	candidates = current.selectForStep(candidates)
 	included, consumedCount := current.builder.AddBundles(candidates)
 	for _, consumed := range candidates[:consumedCount] {
 		current.consumed[consumed.Reference.Digest] = true

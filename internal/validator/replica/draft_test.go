@@ -27,16 +27,23 @@ import (
 // draftFixture has two replicas, whose background steps the test runs by itself. It is their mempool.
 type draftFixture struct {
 	*ledgertest.Ledger
-	t         *testing.T
-	proposer  *Replica
-	follower  *Replica
-	pooled    []*ledger.Bundle
-	relayPool fixedRelayPool
-	verifier  *batchverify.Verifier
+	t        *testing.T
+	proposer *Replica
+	follower *Replica
+	pooled   []*ledger.Bundle
+	// isOvertaken is the result of the next call of IsDraftOvertaken.
+	isOvertaken bool
+	relayPool   fixedRelayPool
+	verifier    *batchverify.Verifier
 }
 
 func (f *draftFixture) ListCandidates() []*ledger.Bundle            { return slices.Clone(f.pooled) }
 func (*draftFixture) RemoveFinalized(*ledger.Block, *ledger.Result) {}
+
+func (f *draftFixture) IsDraftOvertaken(map[protocol.Hash]bool) (isOvertaken bool) {
+	isOvertaken, f.isOvertaken = f.isOvertaken, false
+	return isOvertaken
+}
 
 type fixedRelayPool struct{ relays []*ledger.Relay }
 
@@ -118,6 +125,27 @@ func TestBundlesExecuteDuringTheSlot(t *testing.T) {
 	f.runDraftStep(true)
 	f.addBundle(4)
 	f.requireAcceptedProposal(4, 2)
+}
+
+func TestCancelOvertakesADraftedPayment(t *testing.T) {
+	// The cancel arrives before the step with this index. Index 3 is the slot, which no announcement precedes.
+	for arrivalStep, expectedAdoptedBundles := range map[int]int{1: 2, 2: 2, 3: 0} {
+		f := newDraftFixture(t)
+		cancel := f.SignPayment(0, "17", f.BuildCancel())
+		arrivals := map[int]protocol.SignedTransaction{0: f.SignPayment(0, "17", f.BuildPayment(5)), arrivalStep: cancel}
+		for step := range 4 {
+			if arrival := arrivals[step]; arrival != nil {
+				f.pooled = slices.Insert(f.pooled, 0, f.BuildBundle(arrival, f.SignOperation(1, f.BuildTransfer(1))))
+				f.proposer.options.Bodies.AddBundle(f.pooled[0])
+				f.isOvertaken = step > 0
+			}
+			if step < 3 {
+				f.runDraftStep(step == 2)
+			}
+		}
+		f.requireAcceptedProposal(3, expectedAdoptedBundles)
+		require.Equal(t, cancel.ID(), f.follower.executions[0].block.Bundles[0].Transactions[0].ID)
+	}
 }
 
 func TestBacklogIsDraftedUpToThreeQuartersOfABlock(t *testing.T) {

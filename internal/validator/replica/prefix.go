@@ -74,7 +74,7 @@ func (r *Replica) receiveBundleOrder(from peer.ID, payload []byte) {
 	}
 	prefix := r.prefix.Load()
 	if proposer := protocol.PublicKey(from).Address(); prefix == nil || prefix.parent != tip.State ||
-		prefix.proposer != proposer {
+		prefix.proposer != proposer || prefix.isRestartedBy(order) {
 		prefix = &prefixExecution{parent: tip.State, proposer: proposer}
 		prefix.lifetime, prefix.cancel = context.WithCancel(context.Background())
 		if replaced := r.prefix.Swap(prefix); replaced != nil {
@@ -86,6 +86,14 @@ func (r *Replica) receiveBundleOrder(from peer.ID, payload []byte) {
 	case r.prefixUpdates <- struct{}{}:
 	default:
 	}
+}
+
+// isRestartedBy reports whether order replaces the earlier ones. Only a last order can, and none follows that, so a
+// lie costs at most one more execution.
+func (p *prefixExecution) isRestartedBy(order bundleOrder) bool {
+	p.orderMutex.Lock()
+	defer p.orderMutex.Unlock()
+	return order.isLast && order.firstIndex == 0 && len(p.announced) > 0 && !p.isComplete
 }
 
 func (p *prefixExecution) addOrder(order bundleOrder) {

@@ -41,11 +41,12 @@ func (r *Replica) BuildProposal(_ context.Context, proposal consensus.Proposal) 
 	if err := r.state.CheckVersion(); err != nil {
 		return nil, err
 	}
-	started := r.drafts.takeDraft(r.state)
+	candidates := r.options.Mempool.ListCandidates()
+	started := r.drafts.takeDraft(r.state, r.options.Mempool)
 	built := started.builder.Complete(&ledger.Block{
 		Proposer: proposal.Proposer,
 		Relays:   r.options.RelayPool.ListCandidates(r.state),
-		Bundles:  started.selectForSlot(r.options.Mempool.ListCandidates()),
+		Bundles:  started.selectForSlot(candidates),
 	})
 	// No peer has these bodies, so each will ask for them as soon as it has the proposal.
 	for _, repacked := range built.RepackedBundles {

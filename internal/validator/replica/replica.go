@@ -47,6 +47,8 @@ const BlockSyncWindow = 10 * time.Minute
 // Mempool supplies the bundles of a proposal.
 type Mempool interface {
 	ListCandidates() []*ledger.Bundle
+	// IsDraftOvertaken reports whether a candidate must precede one of the bundles in isDrafted, which has digests.
+	IsDraftOvertaken(isDrafted map[protocol.Hash]bool) bool
 	RemoveFinalized(block *ledger.Block, result *ledger.Result)
 }
 

@@ -20,6 +20,9 @@ func (b *Bucket) getDeficit(now time.Time) float64 {
 // GetTokens returns the tokens, which are negative during a debt.
 func (b *Bucket) GetTokens(now time.Time) float64 { return b.burst - b.getDeficit(now) }
 
+// IsHalfFull reports whether the bucket has at least half of its burst.
+func (b *Bucket) IsHalfFull(now time.Time) bool { return b.getDeficit(now) <= b.burst/2 }
+
 // SetRate sets the tokens per second, and the most that accumulate.
 func (b *Bucket) SetRate(now time.Time, rate, burst float64) {
 	*b = Bucket{rate: rate, burst: burst, deficit: min(b.getDeficit(now), 2*burst), updateTime: now}

@@ -5,6 +5,10 @@
 // token bucket with the whole rate, which is charged only for that level and the lighter ones. Heavy
 // traffic thus cannot cause a refusal of light traffic, and gets whatever rate the light traffic leaves.
 //
+// A fee above the lowest class has a second way in. Each such class has a bucket with PriorityShare of the rate, which
+// is charged only for that class and the higher ones. Up to that share of the rate, those transactions count as the
+// lightest level, so they displace all others. The rest of the rate is shared by level alone, whatever the fees are.
+//
 // Each validator charges its peers' bundles too, so the rate holds for the ledger without coordination.
 // The package has no clock, and nothing in it is safe for concurrent use.
 package shedding
@@ -33,6 +37,9 @@ const (
 	dominantShareDivisor  = 4
 )
 
+// PriorityShare is the part of the rate, and of a full block, that goes to the highest fees.
+const PriorityShare = 0.75
+
 // Rates configures a Limiter, in units of weight.
 type Rates struct {
 	// Maximum is the ledger's parameter, and Current the rate per second that applies now.
@@ -44,6 +51,7 @@ type Rates struct {
 
 // Level ranks a transaction. The zero value is the lightest.
 type Level struct {
+	FeeClass     protocol.FeeClass
 	senderClass  int
 	addressClass int
 	isDominant   bool
@@ -64,6 +72,9 @@ type Limiter struct {
 	ledgerTokens   [levelCount]Bucket
 	localTokens    [levelCount]Bucket
 	dominantTokens Bucket
+	// feeTokens is indexed by fee class, from 1. displacementTokens bounds what those classes charge to the lightest level.
+	feeTokens          [protocol.MaxFeeClass + 1]Bucket
+	displacementTokens Bucket
 }
 
 // NewLimiter returns a limiter with full buckets. It needs SetRates before any other call.
@@ -78,9 +89,26 @@ func (l *Limiter) SetRates(now time.Time, rates Rates) {
 		l.ledgerTokens[index].SetRate(now, rates.Current, rates.Burst)
 		l.localTokens[index].SetRate(now, rates.Current/validatorCount, rates.Burst/validatorCount)
 	}
+	for class := range l.feeTokens {
+		l.feeTokens[class].SetRate(now, PriorityShare*rates.Current, PriorityShare*rates.Burst)
+	}
+	l.displacementTokens.SetRate(now, PriorityShare*rates.Current, PriorityShare*rates.Burst)
 	l.dominantTokens.SetRate(now, rates.Maximum/dominantShareDivisor, rates.Burst)
 	// At any rate, one plain transaction does not make its sender dominant.
 	l.dominantWeight = max(1, int(rates.Maximum*usageWindow.Seconds()/dominantSenderDivisor))
+}
+
+// FindUncongestedFeeClass returns the lowest fee class whose rate is not used up for a light sender behind a gateway.
+// A bucket under more demand than its rate stays near empty, and any other near full.
+func (l *Limiter) FindUncongestedFeeClass(now time.Time) protocol.FeeClass {
+	if l.ledgerTokens[Level{addressClass: addressClassCount - 1}.getIndex()].IsHalfFull(now) {
+		return 0
+	}
+	class := protocol.FeeClass(1)
+	for class < protocol.MaxFeeClass && !l.feeTokens[class].IsHalfFull(now) {
+		class++
+	}
+	return class
 }
 
 func classifyWeight(weight, baseWeight, classCount int) int {
@@ -97,6 +125,9 @@ type Meter struct {
 
 	weights        [levelCount]int
 	dominantWeight int
+	// feeWeights is indexed by fee class. displacingWeight is the part of it that counts as the lightest level.
+	feeWeights       [protocol.MaxFeeClass + 1]int
+	displacingWeight int
 }
 
 // MeterBundle returns the meter of a peer's bundle. Its client addresses are unknown, and count as light.
@@ -120,9 +151,10 @@ func (m *Meter) GetSenderWeight(sender protocol.Address) int {
 	return m.limiter.senders.GetWeight(sender)
 }
 
-// GetLevel returns the level of a sender with a recent weight of senderWeight.
-func (m *Meter) GetLevel(senderWeight int) Level {
+// GetLevel returns the level of a transaction of feeClass whose sender has a recent weight of senderWeight.
+func (m *Meter) GetLevel(senderWeight int, feeClass protocol.FeeClass) Level {
 	return Level{
+		FeeClass:     feeClass,
 		senderClass:  classifyWeight(senderWeight, senderBaseWeight, senderClassCount),
 		addressClass: m.addressClass,
 		isDominant:   senderWeight > m.limiter.dominantWeight,
@@ -132,7 +164,11 @@ func (m *Meter) GetLevel(senderWeight int) Level {
 // GetRetryDelay returns 0 if the current rate admits level, and otherwise the time until it does.
 func (m *Meter) GetRetryDelay(level Level) time.Duration {
 	index := level.getIndex()
-	return min(m.limiter.ledgerTokens[index].GetRefillDelay(m.now), m.limiter.localTokens[index].GetRefillDelay(m.now))
+	delay := min(m.limiter.ledgerTokens[index].GetRefillDelay(m.now), m.limiter.localTokens[index].GetRefillDelay(m.now))
+	if level.FeeClass > 0 {
+		return min(delay, m.limiter.feeTokens[level.FeeClass].GetRefillDelay(m.now))
+	}
+	return delay
 }
 
 // GetShareDelay is GetRetryDelay for the share of the dominant senders.
@@ -144,9 +180,14 @@ func (m *Meter) GetShareDelay(level Level) time.Duration {
 }
 
 // AddTransaction records an admitted transaction.
-func (m *Meter) AddTransaction(sender protocol.Address, weight int) {
-	level := m.GetLevel(m.limiter.senders.AddWeight(sender, weight))
-	m.weights[level.getIndex()] += weight
+func (m *Meter) AddTransaction(sender protocol.Address, feeClass protocol.FeeClass, weight int) {
+	level := m.GetLevel(m.limiter.senders.AddWeight(sender, weight), feeClass)
+	m.feeWeights[feeClass] += weight
+	if feeClass > 0 && float64(m.displacingWeight) < m.limiter.displacementTokens.GetTokens(m.now) {
+		m.displacingWeight += weight
+	} else {
+		m.weights[level.getIndex()] += weight
+	}
 	if level.isDominant {
 		m.dominantWeight += weight
 	}
@@ -154,7 +195,12 @@ func (m *Meter) AddTransaction(sender protocol.Address, weight int) {
 
 // ChargeTokens charges the added transactions. It ends the use of m.
 func (m *Meter) ChargeTokens() {
-	total := 0
+	for class, feeWeight := protocol.MaxFeeClass, 0; class > 0; class-- {
+		feeWeight += m.feeWeights[class]
+		m.limiter.feeTokens[class].TakeTokens(m.now, feeWeight)
+	}
+	m.limiter.displacementTokens.TakeTokens(m.now, m.displacingWeight)
+	total := m.displacingWeight
 	for index, weight := range m.weights {
 		total += weight
 		m.limiter.ledgerTokens[index].TakeTokens(m.now, total)

@@ -1,0 +1,184 @@
+package mempool
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/internal/ledger"
+	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
+	"github.com/proofrelay/proofrelay/internal/validator/peer"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// newSmallCluster returns one pool of a ledger whose block holds 200 transactions. Its rate limits do not refill.
+func newSmallCluster(t *testing.T) (*cluster, *Pool) {
+	limits := protocol.NewDefaultLimits()
+	limits.MaxTransactionsPerSecond = 100
+	c := newClusterOf(t, ledgertest.NewPair(t, ledgertest.Options{Limits: &limits}).Kestrel, 1, 0)
+	return c, stopClock(c.pools[0])
+}
+
+// signWithFee returns count transfers of one account that pay feeMultiple times the minimum.
+func (c *cluster) signWithFee(accountIndex, count int, feeMultiple uint64) (transactions [][]byte) {
+	for range count {
+		transfer := c.BuildTransfer(1)
+		transfer.Fee = protocol.NewAmount(feeMultiple * ledgertest.MinimumFee)
+		transactions = append(transactions, c.SignOperation(accountIndex, transfer))
+	}
+	return transactions
+}
+
+// deliverWithFee pools bundleCount bundles of ten transfers from the peer with the given first byte.
+func (c *cluster) deliverWithFee(pool *Pool, originByte byte, bundleCount int, feeMultiple uint64) {
+	for range bundleCount {
+		deliverBundle(pool, peer.ID{originByte}, protocol.EncodeBundle(c.signWithFee(int(originByte), 10, feeMultiple)))
+	}
+}
+
+func (c *cluster) countByFeeClass(bundles []*ledger.Bundle) map[protocol.FeeClass]int {
+	counts := make(map[protocol.FeeClass]int)
+	for _, bundle := range bundles {
+		for index := range bundle.Transactions {
+			counts[c.State().GetFeeClass(&bundle.Transactions[index])]++
+		}
+	}
+	return counts
+}
+
+func listDigests(bundles []*ledger.Bundle) map[protocol.Hash]bool {
+	digests := make(map[protocol.Hash]bool)
+	for _, bundle := range bundles {
+		digests[bundle.Reference.Digest] = true
+	}
+	return digests
+}
+
+func TestFullBlockTakesHigherFeesFirstAndSharesAQuarter(t *testing.T) {
+	c, pool := newSmallCluster(t)
+	require.Zero(t, pool.EstimateFeeClass())
+	c.deliverWithFee(pool, 1, 30, 1)
+	require.EqualValues(t, 1, pool.EstimateFeeClass())
+	c.deliverWithFee(pool, 1, 30, 2)
+	c.deliverWithFee(pool, 1, 4, 10)
+	pool.limits.now = func() time.Time { return time.Now().Add(time.Minute) } // Only the backlog remains.
+	require.EqualValues(t, 2, pool.EstimateFeeClass())
+	block := c.finalizeBlock(pool.ListCandidates()...)
+	require.Equal(t, map[protocol.FeeClass]int{3: 40, 1: 110, 0: 50}, c.countByFeeClass(block.Block.Bundles))
+}
+
+func TestHighFeeCarriesNoLowFeeOfItsBundle(t *testing.T) {
+	c, pool := newSmallCluster(t)
+	first := c.signWithFee(1, 1, 1)
+	mixed := append(c.signWithFee(1, 1, 100), c.signWithFee(1, 1, 1)...)
+	deliverBundle(pool, peer.ID{1}, protocol.EncodeBundle(first))
+	deliverBundle(pool, peer.ID{1}, protocol.EncodeBundle(mixed))
+	require.Equal(t, slices.Concat(first, mixed), listPooled(pool))
+}
+
+func TestRequestIsBundledByFeeClass(t *testing.T) {
+	c, pool := newSmallCluster(t)
+	low, high := c.signWithFee(0, 2, 1), c.signWithFee(1, 2, 10)
+	c.requireAccepted(pool, low[0], high[0], low[1], high[1])
+	require.Equal(t, slices.Concat(high, low), listPooled(pool))
+	require.Len(t, pool.ListCandidates(), 2)
+}
+
+func TestAccountSequencesStayInOrderAndLowerNoOtherSendersRank(t *testing.T) {
+	c, pool := newSmallCluster(t)
+	var sequenced [][]byte
+	for number, feeMultiple := range []uint64{4, 1, 10} {
+		transaction, err := protocol.DecodeTransaction(c.signWithFee(0, 1, feeMultiple)[0])
+		require.NoError(t, err)
+		transaction.Sequence = &protocol.AccountSequence{Number: uint64(number), ValidFromHeight: 1}
+		sequenced = append(sequenced, transaction.Sign(ledgertest.DeriveAccountKey(0)))
+	}
+	urgent := c.signWithFee(1, 1, 10)
+	c.requireAccepted(pool, slices.Concat(sequenced, urgent)...)
+	require.Equal(t, slices.Concat(urgent, sequenced), listPooled(pool))
+}
+
+func TestOverloadedPoolAdmitsAHigherFee(t *testing.T) {
+	c, pool := newSmallCluster(t)
+	chargeLightSenders(pool, 200)
+	c.requireRefused(pool, "rate", c.signWithFee(0, 1, 1)...)
+	c.requireRefused(pool, "rate", append(c.signWithFee(0, 1, 10), c.signWithFee(0, 1, 1)...)...)
+	require.Equal(t, []protocol.Code{protocol.CodeOverloaded, ""}, c.submit(pool, c.signWithFee(0, 1, 1)[0], c.signWithFee(1, 1, 2)[0]))
+}
+
+func TestFullPoolAdmitsAHigherFee(t *testing.T) {
+	c := newCluster(t, 1, 0)
+	pool := stopClock(c.pools[0])
+	c.finalizeBlock()
+	pool.lockAtTip()
+	pool.weight = pool.limits.peerCapacity * 2 / 3
+	pool.mutex.Unlock()
+	pool.options.Now = func() time.Time { return pool.options.Schedule.GetSlotTime(9) }
+	c.requireRefused(pool, "capacity", c.signWithFee(0, 1, 1)...)
+	c.requireAccepted(pool, c.signWithFee(0, 1, 2)...)
+}
+
+func TestReplacementOvertakesItsPayment(t *testing.T) {
+	type delivery func(c *cluster, transaction []byte)
+	submitLocally := func(c *cluster, transaction []byte) { c.requireAccepted(c.pools[0], transaction) }
+	receiveFromPeer := func(c *cluster, transaction []byte) {
+		deliverBundle(c.pools[0], peer.ID{1}, protocol.EncodeBundle([][]byte{transaction}))
+	}
+	for name, deliveries := range map[string][2]delivery{
+		"one validator": {submitLocally, submitLocally}, "one peer": {receiveFromPeer, receiveFromPeer},
+		"validator and peer": {submitLocally, receiveFromPeer}, "peer and validator": {receiveFromPeer, submitLocally},
+	} {
+		for _, isCancel := range []bool{false, true} {
+			c := newCluster(t, 1, 0)
+			replacement := c.signPayment("17", 5, 101)
+			if isCancel {
+				replacement = c.SignPayment(0, "17", c.BuildCancel())
+			}
+			deliveries[0](c, c.signPayment("17", 5, 100))
+			deliveries[1](c, replacement)
+			require.Equal(t, replacement, listPooled(c.pools[0])[0], name)
+			c.finalizeBlock()
+			require.Equal(t, replacement, listPooled(c.pools[0])[0], "%s, after a block", name)
+		}
+	}
+}
+
+func TestCancelOvertakesAPaymentThatArrivesAfterIt(t *testing.T) {
+	c := newCluster(t, 1, 0)
+	pool := c.pools[0]
+	cancel := c.SignPayment(0, "17", c.BuildCancel())
+	c.deliverWithFee(pool, 1, 1, 1)
+	deliverBundle(pool, peer.ID{1}, protocol.EncodeBundle([][]byte{cancel}))
+	deliverBundle(pool, peer.ID{2}, protocol.EncodeBundle([][]byte{c.signPayment("17", 5, 0)}))
+	require.Equal(t, [][]byte{cancel}, listPooled(pool)[10:11])
+}
+
+func TestCheaperCancelDoesNotOvertakeInACongestedLedger(t *testing.T) {
+	c, pool := newSmallCluster(t)
+	payment := c.signPayment("17", 5, 100)
+	c.requireAccepted(pool, payment, c.SignPayment(0, "17", c.BuildCancel()))
+	chargeLightSenders(pool, 200)
+	require.Equal(t, payment, listPooled(pool)[0])
+}
+
+func TestDraftIsOvertakenByAReplacementOrByAHigherFeeThatDoesNotFit(t *testing.T) {
+	c, pool := newSmallCluster(t)
+	c.requireAccepted(pool, c.signPayment("17", 5, 0))
+	drafted := listDigests(pool.ListCandidates())
+	c.requireAccepted(pool, c.signPayment("18", 5, 0))
+	pool.flushBundles()
+	require.False(t, pool.IsDraftOvertaken(drafted))
+	c.requireAccepted(pool, c.SignPayment(0, "17", c.BuildCancel()))
+	pool.flushBundles()
+	require.True(t, pool.IsDraftOvertaken(drafted))
+
+	c, pool = newSmallCluster(t)
+	c.deliverWithFee(pool, 1, 30, 1)
+	drafted = listDigests(pool.ListCandidates()[:15])
+	c.deliverWithFee(pool, 1, 3, 10)
+	require.False(t, pool.IsDraftOvertaken(drafted))
+	c.deliverWithFee(pool, 1, 3, 10)
+	require.True(t, pool.IsDraftOvertaken(drafted))
+}
