@@ -16,7 +16,6 @@ import (
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
 
-	"github.com/proofrelay/proofrelay/internal/fileio/durablefile"
 	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/internal/validator/bodies"
 	"github.com/proofrelay/proofrelay/internal/validator/ledgerclock"
@@ -75,10 +74,9 @@ type engine struct {
 	config    *cmtconfig.ConsensusConfig
 	timeouts  cmtconsensus.TimeoutTicker
 	network   *network
+	log       *deferredLog
 
-	walDirectory   walDirectory
-	isReplaying    atomic.Bool
-	hasFlushFailed atomic.Bool
+	isReplaying atomic.Bool
 }
 
 // RunEngine takes part in consensus until ctx ends or the application fails, and returns the cause.
@@ -95,7 +93,6 @@ func (c *Chain) RunEngine(ctx context.Context, options EngineOptions) (err error
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	e := &engine{options: options, chain: c, stop: stop, startedAt: time.Now(), probe: newProposerProbe(options.Ping)}
-	e.walDirectory = walDirectory{headPath: c.wal.path, syncParent: durablefile.SyncParent}
 	e.buildStateMachine(ctx, state)
 	return e.runStateMachine(ctx)
 }
@@ -141,7 +138,7 @@ func (e *engine) buildStateMachine(ctx context.Context, state sm.State) {
 	e.pacer.beginHeight(state.LastBlockHeight+1, state.Validators)
 	e.machine = cmtconsensus.NewState(config, state, e.chain.newExecutor(ctx, e), e.chain.blocks.Load(),
 		&mempool.NopMempool{}, e.chain.conflicts)
-	e.machine.SetLogger(failureLogger{e.chain.logger, ctx, e.stop, &e.hasFlushFailed})
+	e.machine.SetLogger(failureLogger{e.chain.logger, ctx, e.stop})
 	e.machine.SetPrivValidator(voteSigner{e.options.Signer, e})
 	e.config = config
 	e.timeouts = newTimeoutTicker(e.pacer.getRemainingTime)
@@ -183,8 +180,9 @@ func (e *engine) runStateMachine(ctx context.Context) (err error) {
 		return err
 	}
 	e.isReplaying.Store(true)
-	wal, err := e.chain.wal.attachLog(e.machine)
+	log, logFiles, err := e.chain.wal.attachLog(e.machine)
 	if err == nil {
+		e.log = log
 		err = e.network.start()
 	}
 	e.isReplaying.Store(false)
@@ -201,10 +199,13 @@ func (e *engine) runStateMachine(ctx context.Context) (err error) {
 		e.stop(errors.New("consensus state machine failed; the log has the cause"))
 	})
 	group.Go(func() {
-		e.stop(fmt.Errorf("rotate consensus log: %w", e.chain.wal.enforceSizeLimits(ctx, wal.Group())))
+		var syncer sync.WaitGroup
+		syncer.Go(func() { e.stop(log.syncOldWrites(ctx)) })
+		e.stop(fmt.Errorf("rotate consensus log: %w", e.chain.wal.enforceSizeLimits(ctx, logFiles)))
+		syncer.Wait()
 		e.machine.Wait()
 		// CometBFT has synced and closed the file, but leaves its two goroutines running.
-		_ = wal.Group().Head.Close()
+		_ = logFiles.Head.Close()
 	})
 	group.Go(func() {
 		// One timer serves both, because wakeups are most of an idle validator's CPU time.
@@ -267,6 +268,7 @@ func (e *engine) BuildProposal(ctx context.Context, proposal Proposal) ([][]byte
 }
 
 func (e *engine) CheckProposal(ctx context.Context, proposal Proposal) (bool, error) {
+	e.pushLocalProposal()
 	// The application judges a proposal by what was pooled just before its slot.
 	e.pacer.waitForSlot(ctx, proposal)
 	isValid, err := e.options.Application.CheckProposal(ctx, proposal)

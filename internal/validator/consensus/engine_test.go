@@ -54,7 +54,7 @@ func TestLockSurvivesTheLossOfTheLog(t *testing.T) {
 
 func TestLaterQuorumOfPrevotesReleasesTheLock(t *testing.T) {
 	validators, keys := types.RandValidatorSet(4, 1)
-	voter := newVoteSigner(walDirectory{}, nil)
+	voter := newVoteSigner(nil, walDirectory{}, nil)
 	voter.engine.machine.Votes = cstypes.NewHeightVoteSet("kestrel", 1, validators)
 	lock := &cmtproto.Vote{Height: 1, Round: 1, BlockID: cmtproto.BlockID{Hash: []byte("locked")}}
 	prevote := &cmtproto.Vote{Type: cmtproto.PrevoteType, Height: 1, Round: 3}

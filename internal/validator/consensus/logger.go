@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"slices"
-	"sync/atomic"
 
 	cmtlog "github.com/cometbft/cometbft/libs/log"
 	"golang.org/x/time/rate"
@@ -67,11 +66,8 @@ func (l cometLogger) writeLine(level slog.Level, message string, fields []any) {
 	l.logger.Log(ctx, level, message, formatted...)
 }
 
-// Messages of CometBFT's state machine. See UPGRADING.md.
-const (
-	panicMessage       = "CONSENSUS FAILURE!!!"
-	flushFailedMessage = "failed flushing WAL to disk"
-)
+// panicMessage is a message of CometBFT's state machine. See UPGRADING.md.
+const panicMessage = "CONSENSUS FAILURE!!!"
 
 // failureLogger stops the engine on the failures that CometBFT's state machine passes only to its
 // logger: a recovered panic, and an I/O error of its log, after which it would run on without voting.
@@ -80,9 +76,6 @@ type failureLogger struct {
 	// ctx ends when the engine stops, with the first argument of stop as its cause.
 	ctx  context.Context
 	stop func(error)
-	// hasFlushFailed records the one failure that CometBFT logs without its cause. The next write usually
-	// fails too, and has the cause. Otherwise voteSigner stops the engine before the next vote.
-	hasFlushFailed *atomic.Bool
 }
 
 func (l failureLogger) With(fields ...any) cmtlog.Logger {
@@ -107,8 +100,6 @@ func (l failureLogger) Error(message string, fields ...any) {
 		l.Info(message, fields...)
 	case isFileError:
 		l.stop(fmt.Errorf("write consensus log: %w", logged))
-	case message == flushFailedMessage:
-		l.hasFlushFailed.Store(true)
 	case message == panicMessage && len(fields) > 1:
 		l.Logger.Error(message, fields...)
 		l.stop(fmt.Errorf("consensus state machine failed: %v", fields[1]))

@@ -26,9 +26,16 @@ const (
 	maxTimeoutDoublings = 4
 	// probeLead is how long before its slot a proposer is first pinged.
 	probeLead = time.Second
+	// maxEmptyRoundLead is how long before the slot the round of an absent proposer may start. It covers two
+	// such rounds across continents. A longer one would more often pass over a proposer that returns in time.
+	maxEmptyRoundLead = 750 * time.Millisecond
 )
 
 // pacer decides when a height starts and how long its rounds wait.
+//
+// A height starts at its slot. If its proposer is absent it starts earlier, so that the nil votes of that round, with their
+// syncs and round trips, precede the slot. The last timeout of the empty rounds then lasts until the slot, so the first
+// present proposer builds its block at the usual time.
 type pacer struct {
 	schedule protocol.Schedule
 	clock    *ledgerclock.Clock
@@ -128,9 +135,32 @@ func (p *pacer) getRemainingTime(pending timeout, elapsed time.Duration) time.Du
 			return 0
 		}
 		// The second bound holds if the clock is set back.
-		return min(current.slot.Sub(p.clock.Now()), p.schedule.BlockInterval+earlyProposalTolerance-elapsed)
+		remaining := min(current.slot.Sub(p.clock.Now()), p.schedule.BlockInterval+earlyProposalTolerance-elapsed)
+		if remaining <= p.getEmptyRoundLead() && !p.isPresent(current.getProposer(0), pending.Height) {
+			return min(remaining, 0)
+		}
+		return remaining
 	}
 	p.recordActivity(pending.Height)
+	// A timeout that starts long before the local slot belongs to peers that are still in an earlier slot.
+	untilSlot := current.slot.Sub(p.clock.Now())
+	if lead := untilSlot + elapsed; lead > 0 && lead <= p.getEmptyRoundLead()+earlyProposalTolerance {
+		switch {
+		case pending.Step == cstypes.RoundStepPropose && p.isPresent(current.getProposer(pending.Round), pending.Height):
+			elapsed -= lead
+		case pending.Step == cstypes.RoundStepPrecommitWait && p.isPresent(current.getProposer(pending.Round+1), pending.Height):
+			return max(untilSlot, p.getRemainingStepTime(current, pending, elapsed))
+		}
+	}
+	return p.getRemainingStepTime(current, pending, elapsed)
+}
+
+func (p *pacer) getEmptyRoundLead() time.Duration {
+	return min(p.schedule.BlockInterval/2, maxEmptyRoundLead)
+}
+
+// getRemainingStepTime is getRemainingTime for a step of a round, regardless of the slot.
+func (p *pacer) getRemainingStepTime(current *pacedHeight, pending timeout, elapsed time.Duration) time.Duration {
 	if pending.Step == cstypes.RoundStepPrevoteWait {
 		return pending.Duration - elapsed
 	}

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	cmtconsensus "github.com/cometbft/cometbft/consensus"
 	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
@@ -129,6 +130,40 @@ func TestOnlyAPresentProposerGetsTheFullTimeout(t *testing.T) {
 	})
 }
 
+func TestRoundsOfAbsentProposersPrecedeTheSlot(t *testing.T) {
+	for absentCount := range int32(3) {
+		runPacingTest(t, func(t *testing.T, f *pacingFixture) {
+			const slot = 2 * time.Second
+			f.isPresent = func(publicKey ed25519.PublicKey, _ int64) bool {
+				return publicKey.Equal(f.current.Load().getProposer(absentCount))
+			}
+			now := f.waitForTimeout(timeout{Height: 1, Step: cstypes.RoundStepNewHeight})
+			for round := range absentCount {
+				require.Less(t, f.waitForTimeout(timeout{Duration: 3 * time.Second, Height: 1, Round: round, Step: cstypes.RoundStepPropose}), slot)
+				time.Sleep(300 * time.Millisecond) // The nil votes take this long.
+				now = f.waitForTimeout(timeout{Duration: 200 * time.Millisecond, Height: 1, Round: round, Step: cstypes.RoundStepPrecommitWait})
+			}
+			require.Equal(t, slot, now, "start of the first present proposer's round")
+			require.Equal(t, minProposeTimeout<<(absentCount/2), f.measureRound(absentCount))
+		})
+	}
+}
+
+// Votes of peers that take the proposer for absent start the round.
+func TestEarlyRoundKeepsTheTimeoutOfAPresentProposer(t *testing.T) {
+	runPacingTest(t, func(t *testing.T, f *pacingFixture) {
+		time.Sleep(2*time.Second - maxEmptyRoundLead)
+		require.Equal(t, maxEmptyRoundLead+minProposeTimeout, f.measureRound(0))
+	})
+}
+
+func TestRoundOfAnEarlierSlotDoesNotWaitForTheLocalSlot(t *testing.T) {
+	runPacingTest(t, func(t *testing.T, f *pacingFixture) {
+		const duration = 200 * time.Millisecond
+		require.Equal(t, duration, f.waitForTimeout(timeout{Duration: duration, Height: 1, Step: cstypes.RoundStepPrecommitWait}))
+	})
+}
+
 // measureRound returns the duration of a propose step whose full timeout is 3 s.
 func (f *pacingFixture) measureRound(round int32) time.Duration {
 	start := time.Since(f.schedule.GenesisTime)
@@ -138,6 +173,7 @@ func (f *pacingFixture) measureRound(round int32) time.Duration {
 func TestProposeTimeoutFitsThePendingWork(t *testing.T) {
 	runPacingTest(t, func(t *testing.T, f *pacingFixture) {
 		f.proposalTime = 200 * time.Millisecond
+		f.waitForTimeout(timeout{Height: 1, Step: cstypes.RoundStepNewHeight})
 		for round, expectedMilliseconds := range []int64{1200, 1200, 2400, 2400, 3000} {
 			require.Equal(t, expectedMilliseconds, f.measureRound(int32(round)).Milliseconds())
 		}
@@ -221,7 +257,7 @@ func (r *checkTimeRecorder) CheckProposal(context.Context, Proposal) (bool, erro
 func TestEarlyProposalIsCheckedAtItsSlot(t *testing.T) {
 	runPacingTest(t, func(t *testing.T, f *pacingFixture) {
 		recorder := new(checkTimeRecorder)
-		e := &engine{options: EngineOptions{Application: recorder}, pacer: pacer{schedule: f.schedule, clock: f.clock}}
+		e := &engine{machine: new(cmtconsensus.State), options: EngineOptions{Application: recorder}, pacer: pacer{schedule: f.schedule, clock: f.clock}}
 		e.pacer.beginHeight(1, f.validators)
 		_, err := e.CheckProposal(t.Context(), Proposal{Height: 1, Time: f.schedule.GenesisTime})
 		require.NoError(t, err)

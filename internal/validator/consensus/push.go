@@ -13,14 +13,10 @@ import (
 	"github.com/cometbft/cometbft/types"
 )
 
-// subscribeToEvents indexes every vote and pushes the local validator's messages until events stops.
+// subscribeToEvents indexes every vote and pushes the local validator's votes until events stops.
 // The state machine waits for this subscriber, which therefore never blocks.
 func (e *engine) subscribeToEvents(events *types.EventBus, group *sync.WaitGroup) error {
 	votes, err := events.SubscribeUnbuffered(context.Background(), "engine", types.EventQueryVote)
-	if err != nil {
-		return err
-	}
-	proposals, err := events.SubscribeUnbuffered(context.Background(), "engine", types.EventQueryCompleteProposal)
 	if err != nil {
 		return err
 	}
@@ -35,8 +31,6 @@ func (e *engine) subscribeToEvents(events *types.EventBus, group *sync.WaitGroup
 				if bytes.Equal(event.Vote.ValidatorAddress, localAddress) {
 					e.pushVote(event.Vote)
 				}
-			case <-proposals.Out():
-				go e.pushLocalProposal(localAddress)
 			case <-votes.Canceled():
 				return
 			}
@@ -54,10 +48,11 @@ func (e *engine) pushVote(vote *types.Vote) {
 	}
 }
 
-func (e *engine) pushLocalProposal(localAddress []byte) {
-	round := e.machine.GetRoundState()
-	if round.Proposal == nil || round.ProposalBlock == nil ||
-		!bytes.Equal(round.ProposalBlock.ProposerAddress, localAddress) {
+// pushLocalProposal sends the round's complete proposal if the local validator has signed it. The state machine calls it
+// with its mutex held, which it does not release before its prevote is durable.
+func (e *engine) pushLocalProposal() {
+	round := new(e.machine.RoundState)
+	if round.Proposal == nil || !e.isLocalKey(round.Validators.GetProposer().PubKey.Bytes()) {
 		return
 	}
 	for _, peer := range e.network.peers.Peers().Copy() {

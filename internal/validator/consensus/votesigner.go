@@ -5,11 +5,15 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 	cmttime "github.com/cometbft/cometbft/types/time"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/proofrelay/proofrelay/internal/validator/signer"
 )
 
 // minBlockTimeStep keeps block times strictly increasing, as CometBFT requires.
@@ -18,38 +22,117 @@ const minBlockTimeStep = time.Millisecond
 var errVoteReplaced = errors.New("a prevote for the locked block was signed instead")
 
 // voteSigner is the signer as CometBFT sees it. The state machine calls it with its mutex held.
+//
+// A signed message leaves the validator only when three files are durable: the signing state, the log with every message
+// that led to the signature, and for a precommit the block that it locks. One slow disk in a quorum delays the ledger by
+// each sync that it performs in series, so a signature normally waits for one (journal/synced-writes.md):
+//
+//   - A block is saved beside the signature of its prevote. Its precommit then finds it durable.
+//   - The log is synced beside the signing state. A power loss can thus leave the signing state one signature ahead of the
+//     log. That is safe, because the signing state alone prevents a double signature and keeps the lock. requiresLogFirst
+//     lists the cases in which it could stall the ledger. In those, the log is synced first.
 type voteSigner struct {
 	Signer
 	engine *engine
 }
 
-// SignVote makes the logged messages that led to vote durable, and the block that it locks. It also replaces
-// the timestamp, which CometBFT takes from the uncorrected local clock.
+// SignVote also replaces the timestamp, which CometBFT takes from the uncorrected local clock.
 func (s voteSigner) SignVote(chainID string, vote *cmtproto.Vote) error {
-	if s.engine.hasFlushFailed.Load() {
-		return s.engine.stopOnError(errors.New("write consensus log: " + flushFailedMessage))
-	}
-	if err := s.engine.walDirectory.syncIfChanged(); err != nil {
-		return s.engine.stopOnError(fmt.Errorf("sync consensus log directory: %w", err))
-	}
 	if lock := s.LatestLock(); s.contradictsLock(vote, lock) {
 		return s.prevoteLockedBlock(chainID, *vote, lock)
 	}
-	if vote.Type == cmtproto.PrecommitType && len(vote.BlockID.Hash) > 0 {
-		lockedBlocks := s.engine.chain.lockedBlocks
-		if err := lockedBlocks.saveBlock(s.engine.machine.LockedBlockParts, s.LatestLock()); err != nil {
-			return s.engine.stopOnError(addLockedBlockRepair(fmt.Errorf("write locked block: %w", err), lockedBlocks.directory))
+	signed := *vote
+	signed.Timestamp = s.computeVoteTime(vote)
+	err := s.signDurableVote(chainID, &signed)
+	if err == nil {
+		*vote = signed
+	}
+	return err
+}
+
+func (s voteSigner) signDurableVote(chainID string, vote *cmtproto.Vote) error {
+	var blockWrite errgroup.Group
+	if parts := s.findParts(vote.BlockID); parts != nil {
+		lock := s.LatestLock()
+		blockWrite.Go(func() error { return s.saveBlock(parts, lock) })
+	}
+	isLock := vote.Type == cmtproto.PrecommitType && len(vote.BlockID.Hash) > 0
+	err := s.signWithLog(s.requiresLogFirst(signer.GetVotePosition(vote), isLock), func() error {
+		if isLock {
+			if err := blockWrite.Wait(); err != nil {
+				return err
+			}
+		}
+		return s.Signer.SignVote(chainID, vote)
+	})
+	return cmp.Or(blockWrite.Wait(), err)
+}
+
+// findParts returns the state machine's parts of blockID, or nil if it names no block that the state machine has.
+func (s voteSigner) findParts(blockID cmtproto.BlockID) *types.PartSet {
+	machine := s.engine.machine
+	switch {
+	case machine.LockedBlock.HashesTo(blockID.Hash):
+		return machine.LockedBlockParts
+	case machine.ProposalBlock.HashesTo(blockID.Hash):
+		return machine.ProposalBlockParts
+	default:
+		return nil
+	}
+}
+
+func (s voteSigner) saveBlock(parts *types.PartSet, lock *cmtproto.Vote) error {
+	lockedBlocks := s.engine.chain.lockedBlocks
+	if err := lockedBlocks.saveBlock(parts, lock); err != nil {
+		return s.engine.stopOnError(addLockedBlockRepair(fmt.Errorf("write locked block: %w", err), lockedBlocks.directory))
+	}
+	return nil
+}
+
+// signWithLog returns nil once sign has succeeded and the log is durable.
+func (s voteSigner) signWithLog(isLogFirst bool, sign func() error) error {
+	var logSync errgroup.Group
+	logSync.Go(func() error { return s.engine.stopOnError(s.engine.log.syncWrites()) })
+	if isLogFirst {
+		if err := logSync.Wait(); err != nil {
+			return err
 		}
 	}
-	vote.Timestamp = s.computeVoteTime(vote)
-	return s.Signer.SignVote(chainID, vote)
+	err := sign()
+	return cmp.Or(logSync.Wait(), err)
+}
+
+// requiresLogFirst reports whether peers could need the votes that led to a signature at position, whose senders may be
+// down after a power loss. isLock is set for a precommit for a block. There are two such cases:
+//
+//   - The validator has not voted in the preceding step, and never can after this signature. A peer that is still in that
+//     step then needs the logged quorum in place of that vote.
+//   - The validator locks a block, and a peer may be locked on another from an earlier round. Only the logged quorum of
+//     prevotes releases that lock. A round with a quorum of nil prevotes has locked nobody.
+func (s voteSigner) requiresLogFirst(position signer.Position, isLock bool) bool {
+	preceding := signer.Position{Height: position.Height, Round: position.Round - 1, Step: signer.StepPrecommit}
+	if position.Step == signer.StepPrecommit {
+		preceding = signer.Position{Height: position.Height, Round: position.Round, Step: signer.StepPrevote}
+	}
+	isPreceding := func(vote *cmtproto.Vote) bool { return signer.GetVotePosition(vote) == preceding }
+	if preceding.Round >= 0 && !slices.ContainsFunc(s.ListRecentVotes(), isPreceding) {
+		return true
+	}
+	for round := int32(0); isLock && round < position.Round; round++ {
+		if blockID, hasQuorum := s.engine.machine.Votes.Prevotes(round).TwoThirdsMajority(); !hasQuorum || !blockID.IsZero() {
+			return true
+		}
+	}
+	return false
 }
 
 // SignProposal queues a proposal that was signed before a crash. It has its original timestamp, but CometBFT takes
 // only the signature from the signer. The state machine ignores its own invalid copy, which follows this one.
 func (s voteSigner) SignProposal(chainID string, proposal *cmtproto.Proposal) error {
 	requestedTime := proposal.Timestamp
-	if err := s.Signer.SignProposal(chainID, proposal); err != nil || proposal.Timestamp.Equal(requestedTime) {
+	position := signer.Position{Height: proposal.Height, Round: proposal.Round, Step: signer.StepProposal}
+	err := s.signWithLog(s.requiresLogFirst(position, false), func() error { return s.Signer.SignProposal(chainID, proposal) })
+	if err != nil || proposal.Timestamp.Equal(requestedTime) {
 		return err
 	}
 	original, err := types.ProposalFromProto(proposal)
@@ -82,7 +165,7 @@ func (s voteSigner) contradictsLock(vote, lock *cmtproto.Vote) bool {
 func (s voteSigner) prevoteLockedBlock(chainID string, prevote cmtproto.Vote, lock *cmtproto.Vote) error {
 	prevote.BlockID = lock.BlockID
 	prevote.Timestamp = lock.Timestamp
-	if err := s.Signer.SignVote(chainID, &prevote); err != nil {
+	if err := s.signDurableVote(chainID, &prevote); err != nil {
 		return err
 	}
 	s.engine.chain.options.Logger.Warn("consensus log has lost the lock; prevoting by the signing state",

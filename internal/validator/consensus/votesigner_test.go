@@ -5,10 +5,13 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	cmtconsensus "github.com/cometbft/cometbft/consensus"
+	cstypes "github.com/cometbft/cometbft/consensus/types"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
@@ -17,16 +20,132 @@ import (
 	"github.com/proofrelay/proofrelay/internal/validator/signer"
 )
 
-// statelessSigner signs whatever it is asked to.
-type statelessSigner struct{ types.MockPV }
+// syncDelay is the duration of each sync of a slowSigner and a slowLog.
+const syncDelay = 200 * time.Millisecond
 
-func (statelessSigner) ListRecentVotes() []*cmtproto.Vote { return nil }
-func (statelessSigner) LatestLock() *cmtproto.Vote        { return nil }
+// slowLog counts messages, and makes them durable after syncDelay.
+type slowLog struct {
+	cmtconsensus.WAL
+	writtenCount, durableCount atomic.Int64
+	syncErr                    error
+}
 
-func newVoteSigner(directory walDirectory, onFailure func(error)) voteSigner {
-	return voteSigner{statelessSigner{types.NewMockPV()}, &engine{
-		options: EngineOptions{Clock: ledgerclock.New(time.Now)}, machine: new(cmtconsensus.State), walDirectory: directory, stop: onFailure,
+func (l *slowLog) Write(cmtconsensus.WALMessage) error {
+	l.writtenCount.Add(1)
+	return nil
+}
+
+func (l *slowLog) FlushAndSync() error {
+	coveredCount := l.writtenCount.Load()
+	time.Sleep(syncDelay)
+	l.durableCount.Store(coveredCount)
+	return l.syncErr
+}
+
+// slowSigner signs whatever it is asked to, after syncDelay.
+type slowSigner struct {
+	types.MockPV
+	votes []*cmtproto.Vote
+	// onWrite runs at the first moment at which a power loss could leave the signature in the signing state.
+	onWrite func()
+}
+
+func (s *slowSigner) ListRecentVotes() []*cmtproto.Vote { return s.votes }
+func (*slowSigner) LatestLock() *cmtproto.Vote          { return nil }
+
+func (s *slowSigner) SignVote(chainID string, vote *cmtproto.Vote) error {
+	s.onWrite()
+	time.Sleep(syncDelay)
+	s.votes = append(s.votes, vote)
+	return s.MockPV.SignVote(chainID, vote)
+}
+
+func newVoteSigner(log cmtconsensus.WAL, directory walDirectory, onFailure func(error)) voteSigner {
+	return voteSigner{&slowSigner{MockPV: types.NewMockPV(), onWrite: func() {}}, &engine{
+		options: EngineOptions{Clock: ledgerclock.New(time.Now)}, machine: new(cmtconsensus.State),
+		log: &deferredLog{WAL: log, directory: directory}, stop: onFailure,
 	}}
+}
+
+func TestSignatureWaitsForOneSyncUnlessPeersCouldNeedTheLog(t *testing.T) {
+	type request struct {
+		round      int32
+		voteType   cmtproto.SignedMsgType
+		isForBlock bool
+		isLogFirst bool
+	}
+	const prevote, precommit = cmtproto.PrevoteType, cmtproto.PrecommitType
+	afterNilRound := func(isLockLogFirst bool) []request {
+		return []request{{0, prevote, false, false}, {0, precommit, false, false}, {1, prevote, true, false}, {1, precommit, true, isLockLogFirst}}
+	}
+	for name, test := range map[string]struct {
+		nilPrevoteCount int
+		requests        []request
+	}{
+		"first round":             {0, []request{{0, prevote, true, false}, {0, precommit, true, false}}},
+		"after an empty round":    {3, afterNilRound(false)},
+		"after a contested round": {2, afterNilRound(true)},
+		"skipped prevote":         {0, []request{{0, precommit, false, true}}},
+		"skipped precommit":       {3, []request{{0, prevote, false, false}, {1, prevote, false, true}, {1, precommit, false, false}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := &voterFixture{chainFixture: newChainFixture(t)}
+			f.chain = f.openChain()
+			f.state = f.chain.genesisState
+			block := f.buildBlock(1)
+			parts := types.NewPartSetFromData(f.encodeBlock(block), types.BlockPartSizeBytes)
+			blockID := types.BlockID{Hash: block.Hash(), PartSetHeader: parts.Header()}
+			votes := cstypes.NewHeightVoteSet(f.state.ChainID, 1, f.state.Validators)
+			for _, member := range f.state.Validators.Validators[:test.nilPrevoteCount] {
+				vote, err := types.VoteFromProto(f.buildVote(member, 0, prevote, types.BlockID{}))
+				require.NoError(t, err)
+				_, err = votes.AddVote(vote, "peer", false)
+				require.NoError(t, err)
+			}
+			synctest.Test(t, func(t *testing.T) {
+				log := new(slowLog)
+				directory := walDirectory{headPath: f.chain.wal.path, syncParent: func(string) error { return nil }}
+				voter := newVoteSigner(log, directory, func(err error) { t.Error(err) })
+				voter.engine.chain = f.chain
+				machine := voter.engine.machine
+				machine.Votes, machine.ProposalBlock, machine.ProposalBlockParts = votes, block, parts
+				isLogDurable := func() bool { return log.durableCount.Load() == log.writtenCount.Load() }
+				for _, requested := range test.requests {
+					vote := &cmtproto.Vote{Height: 1, Round: requested.round, Type: requested.voteType}
+					if requested.isForBlock {
+						vote.BlockID = blockID.ToProto()
+					}
+					voter.Signer.(*slowSigner).onWrite = func() { require.Equal(t, requested.isLogFirst, isLogDurable(), requested) }
+					startedAt := time.Now()
+					// These are the calls of CometBFT's state machine.
+					require.NoError(t, voter.engine.log.WriteSync(newStep(1, requested.round)))
+					require.NoError(t, voter.engine.log.FlushAndSync())
+					require.NoError(t, voter.SignVote(f.state.ChainID, vote))
+					require.True(t, isLogDurable())
+					if !requested.isLogFirst {
+						require.Equal(t, syncDelay, time.Since(startedAt))
+					}
+					if requested.isForBlock {
+						require.Contains(t, f.chain.lockedBlocks.headers, parts.Header())
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestMessageWithoutALaterSignatureBecomesDurable(t *testing.T) {
+	directory := walDirectory{headPath: filepath.Join(t.TempDir(), "wal")}
+	synctest.Test(t, func(t *testing.T) {
+		files := new(slowLog)
+		log := &deferredLog{WAL: files, directory: directory}
+		go func() { _ = log.syncOldWrites(t.Context()) }()
+		require.NoError(t, log.Write(newStep(1, 0)))
+		time.Sleep(maxUnsyncedAge)
+		require.Zero(t, files.durableCount.Load())
+		time.Sleep(livenessCheckInterval + syncDelay)
+		require.EqualValues(t, 1, files.durableCount.Load())
+	})
 }
 
 func TestMessagesBeforeAVoteSurviveAPowerLossAfterRotation(t *testing.T) {
@@ -34,7 +153,10 @@ func TestMessagesBeforeAVoteSurviveAPowerLossAfterRotation(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "wal")
 	durable := writeAheadLog{filepath.Join(t.TempDir(), "wal")}
 	var syncCount int
-	voter := newVoteSigner(walDirectory{headPath: path, syncParent: func(string) error {
+	log, err := cmtconsensus.NewWAL(path)
+	require.NoError(t, err)
+	defer log.Group().Head.Close()
+	voter := newVoteSigner(log, walDirectory{headPath: path, syncParent: func(string) error {
 		syncCount++
 		durable.path = filepath.Join(t.TempDir(), "wal")
 		filePaths, err := filepath.Glob(path + "*")
@@ -43,9 +165,6 @@ func TestMessagesBeforeAVoteSurviveAPowerLossAfterRotation(t *testing.T) {
 		}
 		return err
 	}}, func(err error) { t.Error(err) })
-	log, err := cmtconsensus.NewWAL(path)
-	require.NoError(t, err)
-	defer log.Group().Head.Close()
 
 	require.NoError(t, log.WriteSync(cmtconsensus.EndHeightMessage{Height: 4}))
 	var expected []cmtconsensus.WALMessage
@@ -54,7 +173,7 @@ func TestMessagesBeforeAVoteSurviveAPowerLossAfterRotation(t *testing.T) {
 			log.Group().RotateFile()
 		}
 		expected = append(expected, newStep(5, round))
-		require.NoError(t, log.WriteSync(newStep(5, round)))
+		require.NoError(t, voter.engine.log.WriteSync(newStep(5, round)))
 		require.NoError(t, voter.SignVote("kestrel", &cmtproto.Vote{Height: 5, Round: round}))
 		require.Equal(t, expected, listMessages(t, durable, 4))
 	}
@@ -66,7 +185,7 @@ func TestFailedDirectorySyncReleasesNoVote(t *testing.T) {
 	directory := walDirectory{headPath: filepath.Join(t.TempDir(), "wal"), syncParent: func(string) error { return fs.ErrInvalid }}
 	writeLogFile(t, directory.headPath, 0)
 	vote := &cmtproto.Vote{Height: 1}
-	require.Error(t, newVoteSigner(directory, func(err error) { failure = err }).SignVote("kestrel", vote))
+	require.Error(t, newVoteSigner(new(slowLog), directory, func(err error) { failure = err }).SignVote("kestrel", vote))
 	require.Nil(t, vote.Signature)
 	require.ErrorIs(t, failure, fs.ErrInvalid)
 }
@@ -82,12 +201,13 @@ func TestProposalWithTheLatestEncodableTimeGetsANilVote(t *testing.T) {
 	require.WithinDuration(t, time.Now(), f.chain.FindLatestVote(f.voter.PubKey.Bytes()).Timestamp, time.Hour)
 }
 
-func TestFailedFlushWithoutACauseReleasesNoVote(t *testing.T) {
+func TestFailedSyncOfTheLogReleasesNoVote(t *testing.T) {
 	var failure error
-	voter := newVoteSigner(walDirectory{}, func(err error) { failure = err })
-	failureLogger{ctx: t.Context(), hasFlushFailed: &voter.engine.hasFlushFailed}.Error(flushFailedMessage)
-	require.Error(t, voter.SignVote("kestrel", &cmtproto.Vote{Height: 1}))
-	require.ErrorContains(t, failure, flushFailedMessage)
+	voter := newVoteSigner(&slowLog{syncErr: fs.ErrInvalid}, walDirectory{}, func(err error) { failure = err })
+	vote := &cmtproto.Vote{Height: 1, Type: cmtproto.PrevoteType}
+	require.Error(t, voter.SignVote("kestrel", vote))
+	require.Nil(t, vote.Signature)
+	require.ErrorIs(t, failure, fs.ErrInvalid)
 }
 
 // A crash has followed the signature of a proposal, before the log had it.

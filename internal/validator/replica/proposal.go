@@ -33,6 +33,8 @@ type execution struct {
 	trailer    protocol.Trailer
 	result     *ledger.Result
 	acceptedAt time.Time
+	// waitForBodySync is set for a local proposal, whose bodies are synced while it is signed.
+	waitForBodySync func() error
 }
 
 // BuildProposal implements consensus.Application.
@@ -53,7 +55,10 @@ func (r *Replica) BuildProposal(_ context.Context, proposal consensus.Proposal) 
 		r.options.Bodies.AddBundle(repacked)
 	}
 	items := built.Block.EncodeItems(built.Result.Trailer)
-	r.cacheExecution(&execution{items: items, block: built.Block, trailer: built.Result.Trailer, result: built.Result})
+	r.cacheExecution(&execution{
+		items: items, block: built.Block, trailer: built.Result.Trailer, result: built.Result,
+		waitForBodySync: r.startBodySync(built.Block),
+	})
 	return items, nil
 }
 
@@ -77,7 +82,10 @@ func (r *Replica) CheckProposal(ctx context.Context, proposal consensus.Proposal
 	}
 	checked, rejection := r.resolveProposal(ctx, proposal)
 	if rejection == nil {
-		waitForSync := r.startBodySync(checked.block)
+		waitForSync := checked.waitForBodySync
+		if waitForSync == nil {
+			waitForSync = r.startBodySync(checked.block)
+		}
 		if checked.result == nil {
 			rejection = r.executeBlock(checked)
 		}
