@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -98,6 +99,16 @@ func TestValidatorBehindPruningRestoresSnapshot(t *testing.T) {
 	waitForLog(c.nodes[0], signer.DecisionFencePassed)
 	c.requireVoting(c.nodes[0], c.nodes[1])
 	requireBalance()
+
+	// A download can continue at another peer only if their checkpoints are equal, the restored validator's included.
+	require.Eventually(t, func() bool {
+		paths, _ := filepath.Glob(filepath.Join(c.nodes[0].config.DataDirectory, "ledger", "checkpoints", "*.checkpoint"))
+		return len(paths) > 1 && slices.ContainsFunc(paths[1:], func(path string) bool {
+			restored, err := os.ReadFile(path)
+			other, _ := os.ReadFile(strings.Replace(path, c.nodes[0].config.DataDirectory, c.nodes[2].config.DataDirectory, 1))
+			return err == nil && bytes.Equal(restored, other)
+		})
+	}, time.Minute, 20*time.Millisecond)
 }
 
 func TestWipedValidatorFollowsReplacementOfTheWholeSet(t *testing.T) {

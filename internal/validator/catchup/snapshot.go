@@ -26,6 +26,7 @@ type snapshotDownload struct {
 	chain         *consensus.Chain
 	confirmer     *confirmer
 	source        peersync.Source
+	listResponses func() peersync.StatusResponses
 	height        uint64
 	byteCount     uint64
 	parameters    *ledger.Parameters
@@ -45,12 +46,13 @@ type snapshotDownload struct {
 	state        *ledger.State
 }
 
-func (s *Syncer) restoreSnapshot(ctx context.Context, attempt syncAttempt) error {
+func (s *Syncer) restoreSnapshot(ctx context.Context, attempt syncAttempt, listResponses func() peersync.StatusResponses) error {
 	startedAt := time.Now()
 	download, err := s.newSnapshotDownload(attempt.source)
 	if err != nil {
 		return err
 	}
+	download.listResponses = listResponses
 	confirmAnchor := func(ctx context.Context) error { return s.confirmDownload(ctx, attempt, download.header) }
 	for _, runStep := range []func(context.Context) error{download.fetchChanges, download.fetchAnchor, confirmAnchor, download.fetchState} {
 		if err := runStep(ctx); err != nil {
@@ -205,7 +207,7 @@ func (d *snapshotDownload) fetchAnchor(ctx context.Context) (err error) {
 }
 
 func (d *snapshotDownload) fetchState(ctx context.Context) (err error) {
-	reader := d.source.OpenSnapshot(ctx, d.height, d.byteCount)
+	reader := d.source.OpenSnapshot(ctx, d.height, d.byteCount, d.listResponses)
 	defer reader.Close()
 	d.state, err = ledger.ReadUntrustedSnapshot(d.parameters, reader, d.header.Trailer)
 	return err

@@ -122,7 +122,7 @@ func (s *Syncer) AdvanceChain(ctx context.Context, listResponses func() peersync
 		return block.BuildHeader()
 	}
 	if useSnapshot {
-		err = s.restoreSnapshot(ctx, attempt)
+		err = s.restoreSnapshot(ctx, attempt, listResponses)
 	} else {
 		err = s.syncBlocks(ctx, attempt)
 	}

@@ -27,19 +27,17 @@ func TestSnapshotStreamsInOrderAtChunkBoundaries(t *testing.T) {
 	// The snapshot at height h consists of the first h bytes of contents.
 	meshes[1].HandleRequest(peer.TypeSnapshotChunk, func(_ context.Context, _ peer.ID, payload []byte) ([]byte, error) {
 		request, err := decodeChunkRequest(payload)
-		if err != nil || request.height == 0 {
-			return nil, io.ErrClosedPipe
+		if err != nil {
+			return nil, err
 		}
 		return readChunk(io.NewSectionReader(bytes.NewReader(contents), 0, int64(request.height)), request.index)
 	})
 	source := Source{Mesh: meshes[0], Peer: meshes[1].LocalID()}
 	for _, byteCount := range []uint64{1, chunkBytes, uint64(len(contents))} {
-		downloaded, err := io.ReadAll(source.OpenSnapshot(t.Context(), byteCount, byteCount))
+		downloaded, err := io.ReadAll(source.OpenSnapshot(t.Context(), byteCount, byteCount, offerSnapshot(byteCount)))
 		require.NoError(t, err)
 		require.True(t, bytes.Equal(contents[:byteCount], downloaded), "byteCount %d", byteCount)
 	}
-	_, err := io.ReadAll(source.OpenSnapshot(t.Context(), 0, 1))
-	require.ErrorContains(t, err, "snapshot_chunk")
 }
 
 func TestSourceOfEndlessBlocksSendsOnlyOneBeyondItsFirstChunk(t *testing.T) {

@@ -13,7 +13,69 @@ import (
 
 	"github.com/proofrelay/proofrelay/internal/validator/peer"
 	"github.com/proofrelay/proofrelay/internal/validator/peer/peertest"
+	"github.com/proofrelay/proofrelay/protocol"
 )
+
+// offerSnapshot returns the tip answers of peers whose newest snapshot is at height.
+func offerSnapshot(height uint64, peers ...*peer.Mesh) func() StatusResponses {
+	return func() (responses StatusResponses) {
+		for _, mesh := range peers {
+			responses = append(responses, StatusResponse{PublicKey: protocol.PublicKey(mesh.LocalID()), Status: Status{SnapshotHeight: height}})
+		}
+		return responses
+	}
+}
+
+func TestSnapshotContinuesAtAnotherPeer(t *testing.T) {
+	t.Parallel()
+	const chunkCount = 3
+	meshes := peertest.StartMeshes(t, 1+chunkCount)
+	// Each peer supplies one chunk, so the first source already fails at the first.
+	for peerIndex, mesh := range meshes[1:] {
+		mesh.HandleRequest(peer.TypeSnapshotChunk, func(_ context.Context, _ peer.ID, payload []byte) ([]byte, error) {
+			request, err := decodeChunkRequest(payload)
+			if request.index != uint64(peerIndex) {
+				err = io.ErrClosedPipe
+			}
+			return []byte{byte(request.index)}, err
+		})
+	}
+	source := Source{Mesh: meshes[0], Peer: meshes[2].LocalID()}
+	downloaded, err := io.ReadAll(source.OpenSnapshot(t.Context(), 1, chunkCount*chunkBytes-1, offerSnapshot(1, meshes[1:]...)))
+	require.NoError(t, err)
+	require.Equal(t, []byte{0, 1, 2}, downloaded)
+}
+
+func TestSnapshotContinuesAfterAnOutageOfItsOnlySource(t *testing.T) {
+	if testing.Short() {
+		t.Skip("waits for two timeouts")
+	}
+	t.Parallel()
+	for name, test := range map[string]struct {
+		failedIndex    uint64
+		outageDuration time.Duration
+	}{
+		"long outage":               {2, 2*requestTimeout + 2*chunkRetryDelay},
+		"outage at the first chunk": {0, chunkRetryDelay / 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			meshes := peertest.StartMeshes(t, 2)
+			getOutageStart := sync.OnceValue(time.Now)
+			meshes[1].HandleRequest(peer.TypeSnapshotChunk, func(_ context.Context, _ peer.ID, payload []byte) ([]byte, error) {
+				request, err := decodeChunkRequest(payload)
+				if err == nil && request.index == test.failedIndex && time.Since(getOutageStart()) < test.outageDuration {
+					err = io.ErrClosedPipe
+				}
+				return []byte{byte(request.index)}, err
+			})
+			source := Source{Mesh: meshes[0], Peer: meshes[1].LocalID()}
+			downloaded, err := io.ReadAll(source.OpenSnapshot(t.Context(), 1, 3*chunkBytes-1, offerSnapshot(1, meshes[1])))
+			require.NoError(t, err)
+			require.Equal(t, []byte{0, 1, 2}, downloaded)
+		})
+	}
+}
 
 func TestSnapshotArrivesIfConcurrentChunksTakeLongerThanOneTimeout(t *testing.T) {
 	t.Parallel()
@@ -26,7 +88,7 @@ func TestSnapshotArrivesIfConcurrentChunksTakeLongerThanOneTimeout(t *testing.T)
 		return []byte{1}, nil
 	})
 	source := Source{Mesh: meshes[0], Peer: meshes[1].LocalID()}
-	downloaded, err := io.ReadAll(source.OpenSnapshot(t.Context(), 1, prefetchCount*chunkBytes-1))
+	downloaded, err := io.ReadAll(source.OpenSnapshot(t.Context(), 1, prefetchCount*chunkBytes-1, offerSnapshot(1, meshes[1])))
 	require.NoError(t, err)
 	require.Len(t, downloaded, prefetchCount)
 }
@@ -56,7 +118,7 @@ func TestSnapshotContinuesAtAFailedChunk(t *testing.T) {
 		return []byte{byte(request.index)}, err
 	})
 	source := Source{Mesh: meshes[0], Peer: meshes[1].LocalID()}
-	downloaded, err := io.ReadAll(source.OpenSnapshot(t.Context(), 1, 3*chunkBytes-1))
+	downloaded, err := io.ReadAll(source.OpenSnapshot(t.Context(), 1, 3*chunkBytes-1, offerSnapshot(1, meshes[1])))
 	require.NoError(t, err)
 	require.Equal(t, []byte{0, 1, 2}, downloaded)
 	require.EqualValues(t, 1, requestCounts[0].Load())
@@ -91,7 +153,7 @@ func TestSnapshotContinuesAfterATemporaryFailure(t *testing.T) {
 				return []byte{byte(request.index)}, err
 			})
 			source := Source{Mesh: meshes[0], Peer: meshes[1].LocalID()}
-			downloaded, err := io.ReadAll(source.OpenSnapshot(t.Context(), 1, 3*chunkBytes-1))
+			downloaded, err := io.ReadAll(source.OpenSnapshot(t.Context(), 1, 3*chunkBytes-1, offerSnapshot(1, meshes[1])))
 			require.GreaterOrEqual(t, len(downloaded), 2)
 			require.NoError(t, err, "a temporary failure of the last chunk ended the snapshot download")
 			require.Equal(t, []byte{0, 1, 2}, downloaded)
@@ -99,7 +161,7 @@ func TestSnapshotContinuesAfterATemporaryFailure(t *testing.T) {
 	}
 }
 
-func TestSnapshotDownloadEndsIfItsSourceKeepsFailing(t *testing.T) {
+func TestSnapshotDownloadEndsIfAnotherSnapshotIsOffered(t *testing.T) {
 	if testing.Short() {
 		t.Skip("waits for two timeouts")
 	}
@@ -113,7 +175,7 @@ func TestSnapshotDownloadEndsIfItsSourceKeepsFailing(t *testing.T) {
 	})
 	ctx, cancel := context.WithTimeout(t.Context(), 12*requestTimeout)
 	defer cancel()
-	_, err := io.ReadAll(Source{Mesh: meshes[0], Peer: meshes[1].LocalID()}.OpenSnapshot(ctx, 1, 3*chunkBytes-1))
-	require.Error(t, err)
+	_, err := io.ReadAll(Source{Mesh: meshes[0], Peer: meshes[1].LocalID()}.OpenSnapshot(ctx, 1, 3*chunkBytes-1, offerSnapshot(2, meshes[1])))
+	require.ErrorContains(t, err, "snapshot_chunk")
 	require.NoError(t, ctx.Err())
 }

@@ -3,11 +3,9 @@ package peersync
 import (
 	"context"
 	"fmt"
-	"io"
 	"iter"
 	"time"
 
-	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/internal/validator/consensus"
 	"github.com/proofrelay/proofrelay/internal/validator/peer"
 )
@@ -19,8 +17,6 @@ const (
 	maxTimeoutDoublings = 3
 	// prefetchCount is the number of blocks or chunks that are requested ahead of their use.
 	prefetchCount = 4
-	// chunkRetryDelay lets the mesh replace a lost connection.
-	chunkRetryDelay = 2 * time.Second
 )
 
 // Source downloads from one peer.
@@ -110,37 +106,6 @@ func (s Source) FetchBlocks(
 // above fromHeight. It is empty if the peer reports none.
 func (s Source) FetchValidatorSetChange(ctx context.Context, fromHeight uint64) ([]byte, error) {
 	return s.fetchChunk(ctx, peer.TypeHeaderFetch, chunkRequest{height: fromHeight})
-}
-
-// OpenSnapshot streams the snapshot at height, whose advertised size is byteCount. After a failure it continues at the
-// failed chunk, until the source has supplied none for two timeouts. A failure of the first chunk loses nothing, and ends it.
-func (s Source) OpenSnapshot(ctx context.Context, height, byteCount uint64) io.ReadCloser {
-	reader, writer := io.Pipe()
-	var nextIndex uint64
-	var retryDeadline time.Time
-	copyChunks := func() (canRetry bool, err error) {
-		firstIndex := nextIndex
-		buildRequest := func(index uint64) chunkRequest { return chunkRequest{height, firstIndex + index} }
-		for chunk, err := range s.prefetchChunks(ctx, peer.TypeSnapshotChunk, byteCount/chunkBytes+1-firstIndex, buildRequest) {
-			if err != nil {
-				return time.Now().Before(retryDeadline), err
-			}
-			if _, err := writer.Write(chunk); err != nil {
-				return false, err
-			}
-			nextIndex++
-			retryDeadline = time.Now().Add(2 * s.getTimeout())
-		}
-		return false, nil
-	}
-	go func() {
-		canRetry, err := copyChunks()
-		for canRetry && poll.Sleep(ctx, chunkRetryDelay) == nil {
-			canRetry, err = copyChunks()
-		}
-		writer.CloseWithError(err)
-	}()
-	return reader
 }
 
 // prefetchChunks yields the chunks buildRequest(0) to buildRequest(count-1).

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"encoding/binary"
 	"io"
 	"math"
 	"math/rand/v2"
@@ -14,62 +15,95 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// A checkpoint is due when the log since the last one holds as many operations (transactions,
-// credits and settlements) as the state has entries, within these bounds. The bytes written per
-// operation are then constant, and the time of a replay is proportional to that of a load.
+// The checkpoint interval is as many operations (transactions, credits and settlements) as the state has entries, within
+// these bounds. The bytes written per operation are then constant, and the time of a replay is proportional to that of a load.
 const (
 	minCheckpointOperations = 200_000
 	maxCheckpointOperations = 10_000_000
 	// blockOperations is the fixed cost of replaying a block.
 	blockOperations = 200
+	// selectionsPerInterval is the rate at which heights are selected in the second half of an interval.
+	selectionsPerInterval = 4
+	// A selected state waits for its write during at most this time and this many operations. It shares no memory with
+	// later states wherever those have changed.
+	maxHoldTime       = 2 * time.Minute
+	maxHoldOperations = 1_000_000
 )
 
 // checkpointer decides when to write a checkpoint, and passes that state to a background writer.
+//
+// All validators select the same heights, so that a snapshot download can continue at any of them. The selection resembles
+// content-defined chunking. In the second half of an interval, each height is selected by a pseudorandom number that depends
+// only on that height, and the end of the interval is always selected. Validators whose last checkpoints differ therefore
+// soon select a common height, and agree from then on.
+//
+// They write a large state at different times, because the write slows down the syncs of consensus. Each holds the selected
+// state for a random share of the longest hold.
 type checkpointer struct {
 	store *store.Store
 	// maxBlockCount keeps retention moving, which never passes the newest checkpoint.
 	maxBlockCount uint64
+	blockInterval time.Duration
 	requests      chan *ledger.State
 	writeMutex    sync.Mutex
 
-	blockCount     uint64
-	operationCount int
-	// dueFraction is random, so that validators do not write at the same time.
-	dueFraction float64
+	// intervalShare is the share of an interval that has passed since the latest selected height.
+	intervalShare float64
+	// held is the selected state until the writer takes it, which it may once holdShare has fallen to 0.
+	held      *ledger.State
+	holdShare float64
 }
 
 func newCheckpointer(options Options) *checkpointer {
-	c := &checkpointer{store: options.Store, maxBlockCount: math.MaxUint64, requests: make(chan *ledger.State)}
-	if options.Retention > 0 {
-		c.maxBlockCount = options.Genesis.Schedule.CountBlocks(options.Retention / 2)
+	schedule := options.Genesis.Schedule
+	c := &checkpointer{
+		store: options.Store, maxBlockCount: math.MaxUint64, blockInterval: schedule.BlockInterval,
+		requests: make(chan *ledger.State),
 	}
-	c.resetCounts()
+	if options.Retention > 0 {
+		c.maxBlockCount = max(schedule.CountBlocks(options.Retention/2), 1)
+	}
 	return c
 }
 
-func (c *checkpointer) resetCounts() {
-	c.blockCount = 0
-	c.operationCount = 0
-	c.dueFraction = 0.5 + rand.Float64()/2
-}
-
-// recordBlock requests a checkpoint of result.State if one is due and the writer is idle.
+// recordBlock requests a checkpoint of result.State or an earlier state, if one is due and the writer is idle.
 func (c *checkpointer) recordBlock(result *ledger.Result) {
 	counts := result.Counts
-	state := result.State
-	c.blockCount++
-	c.operationCount += blockOperations + counts.Transactions + len(result.Skipped) + counts.CreditedPackets +
+	operationCount := blockOperations + counts.Transactions + len(result.Skipped) + counts.CreditedPackets +
 		counts.AcknowledgedPackets + counts.RefundedPackets
-	maxOperationCount := min(max(countEntries(state), minCheckpointOperations), maxCheckpointOperations)
-	if float64(c.operationCount) < c.dueFraction*float64(maxOperationCount) &&
-		float64(c.blockCount) < c.dueFraction*float64(c.maxBlockCount) {
+	c.recordState(result.State, result.State.Height(), operationCount, countEntries(result.State))
+	if c.held == nil || c.holdShare > 0 {
 		return
 	}
 	select {
-	case c.requests <- state:
-		c.resetCounts()
+	case c.requests <- c.held:
+		c.held = nil
 	default:
 	}
+}
+
+// recordState updates the held state after a block of operationCount operations.
+func (c *checkpointer) recordState(state *ledger.State, height uint64, operationCount, entryCount int) {
+	intervalOperations := min(max(entryCount, minCheckpointOperations), maxCheckpointOperations)
+	blockShare := max(float64(operationCount)/float64(intervalOperations), 1/float64(c.maxBlockCount))
+	c.intervalShare += blockShare
+	// A hold ends within a quarter of an interval, and so before the next selection.
+	c.holdShare -= max(4*blockShare, float64(operationCount)/maxHoldOperations, c.blockInterval.Seconds()/maxHoldTime.Seconds())
+	if c.intervalShare < 0.5 || (c.intervalShare < 1 && hashHeight(height) >= selectionsPerInterval*blockShare) {
+		return
+	}
+	c.intervalShare = 0
+	c.held = state
+	c.holdShare = 0
+	if entryCount >= minCheckpointOperations && 4*blockShare < 1 {
+		c.holdShare = rand.Float64()
+	}
+}
+
+// hashHeight returns a number in [0, 1) that is the same on all validators.
+func hashHeight(height uint64) float64 {
+	hash := protocol.HashBytes(protocol.AppendUvarint(nil, height))
+	return float64(binary.BigEndian.Uint32(hash[:])) / (1 << 32)
 }
 
 func countEntries(state *ledger.State) int {
@@ -91,7 +125,8 @@ func computeCheckpointDelay(slower protocol.Schedule, entryCount int, now time.T
 func (c *checkpointer) replaceCheckpoints(importSnapshot func() error) error {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	c.resetCounts()
+	c.intervalShare = 0
+	c.held = nil
 	return importSnapshot()
 }
 

@@ -1,11 +1,13 @@
 package replica
 
 import (
+	"math"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -15,5 +17,36 @@ func TestOnlyALargeCheckpointWaitsForTheSecondQuarterOfTheSlot(t *testing.T) {
 		now := time.Unix(seconds, 0)
 		require.InDelta(t, expectedSeconds, computeCheckpointDelay(schedule, minCheckpointOperations, now).Seconds(), 0)
 		require.Zero(t, computeCheckpointDelay(schedule, 1000, now))
+	}
+}
+
+// listCheckpoints returns the heights that a validator selects after a checkpoint at startHeight, and those at which it writes them.
+func listCheckpoints(startHeight uint64) (selectedHeights, writeHeights []uint64) {
+	c := &checkpointer{maxBlockCount: math.MaxUint64, blockInterval: 2 * time.Second}
+	for height := startHeight + 1; height <= 20_000; height++ {
+		c.recordState(new(ledger.State), height, 5000+int(height%11)*1000, 5_000_000)
+		if c.intervalShare == 0 {
+			selectedHeights = append(selectedHeights, height)
+		}
+		if c.held != nil && c.holdShare <= 0 {
+			writeHeights = append(writeHeights, height)
+			c.held = nil
+		}
+	}
+	return selectedHeights, writeHeights
+}
+
+// An interval is about 500 blocks.
+func TestValidatorsSelectTheSameHeightsAndWriteThemAtDifferentTimes(t *testing.T) {
+	expectedHeights, firstWriteHeights := listCheckpoints(0)
+	for index, height := range expectedHeights[:len(expectedHeights)-1] {
+		require.InDelta(t, 375, expectedHeights[index+1]-height, 128)
+		require.InDelta(t, height+30, firstWriteHeights[index], 31)
+	}
+	const comparedCount = 20
+	for startHeight := uint64(0); startHeight < 500; startHeight += 50 {
+		selectedHeights, writeHeights := listCheckpoints(startHeight)
+		require.Equal(t, expectedHeights[len(expectedHeights)-comparedCount:], selectedHeights[len(selectedHeights)-comparedCount:])
+		require.NotEqual(t, firstWriteHeights[len(firstWriteHeights)-comparedCount:], writeHeights[len(writeHeights)-comparedCount:])
 	}
 }
