@@ -62,7 +62,7 @@ linters:
           files:
             - "**/internal/{alloctest,blocktime,bootclock,cometconvert,decimal,editdistance,genesis,hashindex,parallel,poll,statement,trust,waitrule}/**"
             - "!**/internal/genesis/{launch,networkfile,spec}/**"
-            - "**/internal/{apiserver,batchverify,endpoints,eventlog,fileio,gctuner,keyfile,proofbuilder,telemetry,validator}/**"
+            - "**/internal/{apiserver,archive,batchverify,endpoints,eventlog,fileio,gctuner,keyfile,proofbuilder,telemetry,validator}/**"
             - "!$test"
           deny:
             - { pkg: github.com/proofrelay/proofrelay/client, desc: it is a higher layer }
@@ -74,7 +74,7 @@ linters:
             - "**/{client,payout}/**"
             - "**/internal/{alloctest,blocktime,bootclock,cometconvert,decimal,editdistance,genesis,hashindex,migrate,parallel,poll,statement,trust,waitrule}/**"
             - "!**/internal/genesis/{launch,spec}/**"
-            - "**/internal/{apiserver,audit,batchverify,endpoints,eventlog,explorer,fileio,gateway,gctuner,keyfile,proofbuilder,relayer,telemetry}/**"
+            - "**/internal/{apiserver,archive,audit,batchverify,endpoints,eventlog,explorer,fileio,gateway,gctuner,keyfile,proofbuilder,relayer,telemetry}/**"
             - "!**/relayertest/**"
             - "!$test"
           deny:

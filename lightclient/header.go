@@ -102,6 +102,19 @@ func (h *Header) CommitTime() time.Time {
 // Hash returns the block hash that the commit signs.
 func (h *Header) Hash() protocol.Hash { return convertHash(h.Commit.BlockID.Hash) }
 
+// ParentHash returns the hash of the previous block, or zero at height 1.
+func (h *Header) ParentHash() protocol.Hash { return convertHash(h.Consensus.LastBlockID.Hash) }
+
+// HasVotes reports whether h has a commit. A result of RemoveVotes has none.
+func (h *Header) HasVotes() bool { return len(h.Commit.Votes) > 0 }
+
+// RemoveVotes returns a copy of h whose commit only names the block. It is the same on every node.
+func (h *Header) RemoveVotes() *Header {
+	unsigned := *h
+	unsigned.Commit = Commit{Height: h.Commit.Height, BlockID: BlockID{Hash: h.Commit.BlockID.Hash}}
+	return &unsigned
+}
+
 // ValidatorsHash identifies the set that signs this height.
 func (h *Header) ValidatorsHash() protocol.Hash { return convertHash(h.Consensus.ValidatorsHash) }
 

@@ -11,17 +11,25 @@ import (
 // Verify checks that more than two thirds of trusted, a valid set, finalized h on the ledger and
 // network of identity, that Trailer is the last item of that block, and that NextValidators is the next set.
 func (h *Header) Verify(identity protocol.LedgerIdentity, trusted protocol.ValidatorSet) error {
-	if err := h.verifyNetwork(identity); err != nil {
+	if err := h.VerifyContent(identity); err != nil {
 		return err
-	}
-	chainID := identity.ChainID()
-	if err := h.verifyStructure(chainID); err != nil {
-		return fmt.Errorf("%w: %w", ErrInvalidHeader, err)
 	}
 	if trustedHash := HashValidators(trusted); h.ValidatorsHash() != trustedHash {
 		return fmt.Errorf("%w: validators_hash is %s at height %d, expected %s", ErrUntrustedValidators, h.ValidatorsHash(), h.Height(), trustedHash)
 	}
-	if err := h.Commit.verifyQuorum(chainID, trusted); err != nil {
+	if err := h.Commit.verifyQuorum(identity.ChainID(), trusted); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidHeader, err)
+	}
+	return nil
+}
+
+// VerifyContent is Verify without the signatures: it checks that h.Hash() binds every other part of h. The caller must
+// know from another source, such as the block accumulator, that the ledger finalized that hash.
+func (h *Header) VerifyContent(identity protocol.LedgerIdentity) error {
+	if err := h.verifyNetwork(identity); err != nil {
+		return err
+	}
+	if err := h.verifyStructure(identity.ChainID()); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidHeader, err)
 	}
 	return nil

@@ -1,6 +1,7 @@
 package eventlog
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -69,6 +70,36 @@ func (s Ranges) Union(added HeightRange) Ranges {
 		above = above[1:]
 	}
 	return slices.Concat(below, Ranges{added}, above)
+}
+
+// Merge returns the heights that are in s or in other.
+func (s Ranges) Merge(other Ranges) (merged Ranges) {
+	all := slices.Concat(s, other)
+	slices.SortFunc(all, func(left, right HeightRange) int { return cmp.Compare(left.First, right.First) })
+	for _, r := range all {
+		if last := len(merged) - 1; last >= 0 && (r.First <= merged[last].Last || r.First-1 == merged[last].Last) {
+			merged[last].Last = max(merged[last].Last, r.Last)
+		} else {
+			merged = append(merged, r)
+		}
+	}
+	return merged
+}
+
+// Overlap returns the heights that are in both s and other.
+func (s Ranges) Overlap(other Ranges) (common Ranges) {
+	for _, bounds := range other {
+		common = append(common, s.Intersect(bounds)...)
+	}
+	return common
+}
+
+// Count returns the number of heights in s.
+func (s Ranges) Count() (count uint64) {
+	for _, r := range s {
+		count += r.Last - r.First + 1
+	}
+	return count
 }
 
 // Complement returns the heights in bounds that are not in s.

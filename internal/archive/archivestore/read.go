@@ -1,0 +1,152 @@
+package archivestore
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+
+	"github.com/proofrelay/proofrelay/internal/archive"
+	"github.com/proofrelay/proofrelay/internal/archive/layout"
+	"github.com/proofrelay/proofrelay/internal/eventlog"
+	"github.com/proofrelay/proofrelay/lightclient"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// GetRanges returns exactly the heights whose blocks are stored.
+func (s *Store) GetRanges() eventlog.Ranges { return s.blocks.getRanges() }
+
+// GetSignedRanges returns the heights of GetRanges that also have a commit.
+func (s *Store) GetSignedRanges() eventlog.Ranges {
+	inline := eventlog.HeightRange{First: 1, Last: getLastInlineHeight(s.firstHeight.Load())}
+	return s.GetRanges().Overlap(s.commits.getRanges().Union(inline))
+}
+
+func readHead(file io.ReaderAt, height uint64, extent layout.Extent) (*layout.Head, error) {
+	encoded, err := archive.ReadFileRange(file, extent.Offset, extent.HeadSize)
+	if err != nil {
+		return nil, err
+	}
+	return layout.DecodeHead(encoded, height, extent)
+}
+
+func readBody(file io.ReaderAt, extent layout.Extent, head *layout.Head, eventIndex int) ([]byte, error) {
+	offset, size := head.LocateBody(extent, eventIndex)
+	stored, err := archive.ReadFileRange(file, offset, size)
+	if err != nil {
+		return nil, err
+	}
+	return layout.DecodeBody(stored, head.Events[eventIndex])
+}
+
+// GetHead returns the encoded header of the block at height, and the list of its events. The caller must not modify it.
+func (s *Store) GetHead(height uint64) (*layout.Head, error) {
+	if !s.GetRanges().Contains(height) {
+		return nil, fmt.Errorf("height %d is %w", height, ErrNotStored)
+	}
+	return s.heads.GetOrLoad(height, func() (*layout.Head, int, error) {
+		head, err := s.blocks.readHead(height)
+		if err != nil {
+			return nil, 0, err
+		}
+		return head, len(head.Events), nil
+	})
+}
+
+func (s *series) readHead(height uint64) (head *layout.Head, err error) {
+	err = s.readRecord(height, func(file io.ReaderAt, extent layout.Extent) error {
+		head, err = readHead(file, height, extent)
+		return err
+	})
+	return head, err
+}
+
+// GetHeader returns the header at height, which has votes only before protocol version 4.
+func (s *Store) GetHeader(height uint64) (*lightclient.Header, error) {
+	head, err := s.GetHead(height)
+	if err != nil {
+		return nil, err
+	}
+	return lightclient.DecodeHeader(head.Header)
+}
+
+// GetSignedHeader returns the encoded header at a height of GetSignedRanges, with its commit.
+func (s *Store) GetSignedHeader(height uint64) ([]byte, error) {
+	getHead := s.commits.readHead
+	if height <= getLastInlineHeight(s.firstHeight.Load()) {
+		getHead = s.GetHead
+	}
+	head, err := getHead(height)
+	if err != nil {
+		return nil, err
+	}
+	return head.Header, nil
+}
+
+// ListEvents describes the events of the block at height. The caller must not modify the result.
+func (s *Store) ListEvents(height uint64) ([]eventlog.EventInfo, error) {
+	head, err := s.GetHead(height)
+	if err != nil {
+		return nil, err
+	}
+	return head.Events, nil
+}
+
+// ReadEventBodies returns the bodies of the given events, whose indexes are in the range of ListEvents(height).
+func (s *Store) ReadEventBodies(height uint64, eventIndexes []int) ([][]byte, error) {
+	head, err := s.GetHead(height)
+	if err != nil || len(eventIndexes) == 0 {
+		return nil, err
+	}
+	bodies := make([][]byte, len(eventIndexes))
+	err = s.blocks.readRecord(height, func(file io.ReaderAt, extent layout.Extent) (err error) {
+		for index := 0; index < len(bodies) && err == nil; index++ {
+			bodies[index], err = readBody(file, extent, head, eventIndexes[index])
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return bodies, nil
+}
+
+// ReadEvents returns all events of the block at height, with their bodies.
+func (s *Store) ReadEvents(height uint64) ([]protocol.EncodedEvent, error) { return s.blocks.readEvents(height) }
+
+func (s *series) readEvents(height uint64) (events []protocol.EncodedEvent, err error) {
+	err = s.readRecord(height, func(file io.ReaderAt, extent layout.Extent) error {
+		head, err := readHead(file, height, extent)
+		if err != nil {
+			return err
+		}
+		events = make([]protocol.EncodedEvent, len(head.Events))
+		for index, event := range head.Events {
+			events[index] = protocol.EncodedEvent{Kind: event.Kind, BodyHash: event.BodyHash}
+			if events[index].Body, err = readBody(file, extent, head, index); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return events, nil
+}
+
+// GetCopiedBatch returns a batch of PutCopiedBatch, or ErrNotStored.
+func (s *Store) GetCopiedBatch(sourceHeight uint64, id protocol.BatchID) (*protocol.BatchSent, error) {
+	name := layout.FormatCopiedBatchName(sourceHeight, id)
+	body, err := s.files.readRange(name, 0, layout.MaxBodySize)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s is %w", name, ErrNotStored)
+	} else if err != nil {
+		return nil, err
+	}
+	event, err := protocol.DecodeEvent(protocol.EventBatchSent, body)
+	if err != nil {
+		return nil, &archive.FileError{Name: s.files.resolvePath(name), Err: fmt.Errorf("%w: %s", ErrDamaged, err.Error())}
+	}
+	return event.(*protocol.BatchSent), nil
+}

@@ -1,0 +1,250 @@
+// Package archivestore writes a ledger's archive, reads it without verifying, and serves it. docs/archive.md specifies
+// the files.
+//
+// Blocks arrive in any order. Each is appended to the partial segment of its height, and is readable at once through an
+// offset table in memory. Sync makes the appended bytes and their block hashes durable, and only then writes the table
+// to the file. The block that completes a segment also seals it, by a rename if its blocks arrived in order, and otherwise by
+// an ordered copy.
+//
+// Invariants:
+//   - A table on disk names only durable records, so Open reads no record, and a mirror may copy the directory at any time.
+//   - A sealed segment is never written. RemoveDamaged makes it partial again.
+//   - A failed write, as on a full disk, changes nothing that is readable, and may be repeated. After a failed fsync the state
+//     of the page cache is unknown, so every later change fails.
+package archivestore
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/proofrelay/proofrelay/internal/archive"
+	"github.com/proofrelay/proofrelay/internal/archive/layout"
+	"github.com/proofrelay/proofrelay/internal/eventlog"
+	"github.com/proofrelay/proofrelay/lightclient"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+var (
+	// ErrNotStored reports a height that the store does not have.
+	ErrNotStored = errors.New("not in the archive")
+	// ErrDamaged reports a stored file that fails a check. RemoveDamaged then examines it.
+	ErrDamaged = layout.ErrMalformed
+)
+
+// Store is one ledger's archive in a directory that no other process writes. It is safe for concurrent use.
+type Store struct {
+	files    *fileSet
+	identity protocol.LedgerIdentity
+	blocks   *series
+	commits  *series
+	heads    *eventlog.BlockCache[*layout.Head]
+	// firstHeight is the height of the accumulator's first leaf, or 0 while it is unknown.
+	firstHeight atomic.Uint64
+
+	// writeMutex serializes all changes, and guards the fields below.
+	writeMutex      sync.Mutex
+	writtenManifest []byte
+}
+
+// Open opens or creates the archive of the ledger identity in directory.
+func Open(filesystem vfs.FS, directory string, identity protocol.LedgerIdentity) (*Store, error) {
+	s := &Store{files: newFileSet(filesystem, directory), identity: identity, heads: eventlog.NewBlockCache[*layout.Head]()}
+	if err := s.recoverFiles(); err != nil {
+		return nil, fmt.Errorf("open the archive in %s: %w", directory, err)
+	}
+	return s, nil
+}
+
+func (s *Store) recoverFiles() (err error) {
+	encoded, err := s.files.readRange(layout.ManifestName, 0, layout.MaxJSONSize)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	// A lost or damaged manifest is written again, and SetFirstHeight then recomputes the hashes.
+	if manifest := new(layout.Manifest); json.Unmarshal(encoded, manifest) == nil {
+		if err := manifest.Check(s.identity); err != nil {
+			return err
+		}
+		s.firstHeight.Store(manifest.AccumulatorFirstHeight)
+		s.writtenManifest = encoded
+	}
+	if s.blocks, err = openSeries(s.files, layout.Blocks); err != nil {
+		return err
+	}
+	if s.commits, err = openSeries(s.files, layout.Commits); err != nil {
+		return err
+	}
+	return s.Sync()
+}
+
+// SetFirstHeight tells the store BlockAccumulator.FirstHeight, which it remembers. From then on it stores the block hashes
+// from that height, and keeps the commits of version 4 apart from their blocks. A node calls it before it appends the first
+// block of version 4; a block that it appended earlier stays valid, but differs from other nodes' copies.
+func (s *Store) SetFirstHeight(firstHeight uint64) error {
+	if firstHeight == s.firstHeight.Load() {
+		return nil
+	}
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	for _, heights := range s.GetRanges().Intersect(eventlog.HeightRange{First: firstHeight, Last: math.MaxUint64}) {
+		for height := heights.First; height <= heights.Last; height++ {
+			header, err := s.GetHeader(height)
+			if errors.Is(err, ErrDamaged) {
+				continue // Its repair stores the hash.
+			} else if err != nil {
+				return err
+			}
+			if _, err := s.splitHeader(firstHeight, header); err != nil {
+				return err
+			}
+		}
+	}
+	s.firstHeight.Store(firstHeight)
+	return s.syncFiles()
+}
+
+// getLastInlineHeight returns the highest height whose block has its commit in its own record.
+func getLastInlineHeight(firstHeight uint64) uint64 {
+	switch firstHeight {
+	case 0:
+		return math.MaxUint64
+	case 1:
+		return 0 // The ledger began at version 4.
+	default:
+		return firstHeight
+	}
+}
+
+// splitHeader stores the hash and the commit of a block of the accumulator, and returns the header for its own record.
+func (s *Store) splitHeader(firstHeight uint64, header *lightclient.Header) ([]byte, error) {
+	leaf := protocol.BlockLeaf{Height: header.Height(), BlockHash: header.Hash()}
+	if err := s.files.writeLeaf(layout.AccumulatorTree, leaf.Height-firstHeight, leaf.Hash()); err != nil {
+		return nil, err
+	}
+	if leaf.Height <= getLastInlineHeight(firstHeight) {
+		return header.Encode(), nil
+	}
+	return header.RemoveVotes().Encode(), s.appendCommit(header)
+}
+
+func (s *Store) appendCommit(header *lightclient.Header) error {
+	if !header.HasVotes() {
+		return nil
+	}
+	record, err := layout.EncodeRecord(header.Height(), header.Encode(), nil, nil)
+	if err != nil {
+		return err
+	}
+	return s.commits.appendRecord(header.Height(), record)
+}
+
+// AppendCommit adds the signed header of a block that was appended without votes.
+func (s *Store) AppendCommit(header *lightclient.Header) error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	return s.appendCommit(header)
+}
+
+// Append adds a verified block with all its bodies. It ignores what is already stored.
+func (s *Store) Append(block *archive.Block) error {
+	return s.appendBlock(block.Header.Height(), block.Header.Encode(), block.Events, block.EntriesHashes)
+}
+
+// AppendEncoded is Append for an encoded header.
+func (s *Store) AppendEncoded(height uint64, header []byte, events []protocol.EncodedEvent) error {
+	return s.appendBlock(height, header, events, nil)
+}
+
+func (s *Store) appendBlock(height uint64, encodedHeader []byte, events []protocol.EncodedEvent, entriesHashes []protocol.Hash) error {
+	if firstHeight := s.firstHeight.Load(); firstHeight != 0 && height >= firstHeight {
+		header, err := lightclient.DecodeHeader(encodedHeader)
+		if err != nil {
+			return fmt.Errorf("archive height %d: %w", height, err)
+		}
+		s.writeMutex.Lock()
+		encodedHeader, err = s.splitHeader(firstHeight, header)
+		s.writeMutex.Unlock()
+		if err != nil {
+			return err
+		}
+	}
+	if s.GetRanges().Contains(height) {
+		return nil
+	}
+	// Compression does not hold the lock, so that the filling of a gap does not delay the newest block.
+	record, err := layout.EncodeRecord(height, encodedHeader, events, entriesHashes)
+	if err != nil {
+		return err
+	}
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	return s.blocks.appendRecord(height, record)
+}
+
+// PutCopiedBatch durably stores a batch from before protocol version 4 whose block is lost, for the settlements that name it.
+func (s *Store) PutCopiedBatch(sent *protocol.BatchSent) error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	return s.files.replaceContent(layout.FormatCopiedBatchName(sent.Batch.SourceHeight, sent.Batch.BatchID), protocol.EncodeEvent(sent).Body)
+}
+
+// Sync makes everything that was appended durable, and visible to a copy of the directory.
+func (s *Store) Sync() error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	return s.syncFiles()
+}
+
+func (s *Store) syncFiles() error {
+	if err := s.commits.syncTables(); err != nil {
+		return err
+	}
+	if err := s.blocks.syncTables(); err != nil {
+		return err
+	}
+	if manifest := s.encodeManifest(); string(manifest) != string(s.writtenManifest) {
+		if err := s.files.replaceContent(layout.ManifestName, manifest); err != nil {
+			return err
+		}
+		s.writtenManifest = manifest
+	}
+	return nil
+}
+
+func (s *Store) encodeManifest() []byte {
+	encoded, _ := json.Marshal(layout.Manifest{ // Its fields cannot fail to encode.
+		FormatVersion: layout.FormatVersion, NetworkID: s.identity.NetworkID, LedgerID: s.identity.LedgerID,
+		AccumulatorFirstHeight: s.firstHeight.Load(),
+		Blocks:                 layout.Heights(s.blocks.getRanges()), Commits: layout.Heights(s.commits.getRanges()),
+	})
+	return append(encoded, '\n')
+}
+
+// DropBelow deletes the segments that end below height. It keeps their block hashes, which later blocks' paths need.
+func (s *Store) DropBelow(height uint64) error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	dropped := eventlog.HeightRange{First: 1, Last: layout.GetSegmentHeights(max(height, 1)).First - 1}
+	if len(s.blocks.getRanges().Merge(s.commits.getRanges()).Intersect(dropped)) == 0 {
+		return nil
+	}
+	defer s.heads.Clear()
+	// The first sync closes the files.
+	return cmp.Or(s.syncFiles(), s.blocks.dropSegments(dropped), s.commits.dropSegments(dropped), s.syncFiles())
+}
+
+// Close syncs the store and closes its files. No other method may change it during or after the call.
+func (s *Store) Close() error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	defer s.files.closeAll()
+	return s.syncFiles()
+}

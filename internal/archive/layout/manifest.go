@@ -1,0 +1,88 @@
+package layout
+
+import (
+	"encoding/json"
+	"fmt"
+	"math"
+
+	"github.com/proofrelay/proofrelay/internal/eventlog"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// FormatVersion is the version of the directory layout and of its JSON files.
+const FormatVersion = 1
+
+// MaxJSONSize bounds a Manifest and a SealIndex.
+const MaxJSONSize = 1 << 20
+
+// Manifest describes an archive. A reader uses it only as a hint.
+type Manifest struct {
+	FormatVersion int           `json:"format_version"`
+	NetworkID     protocol.Hash `json:"network_id"`
+	LedgerID      string        `json:"ledger_id"`
+	// AccumulatorFirstHeight is the height of the accumulator's first leaf, or 0 before protocol version 4.
+	AccumulatorFirstHeight uint64  `json:"accumulator_first_height"`
+	Blocks                 Heights `json:"blocks"`
+	Commits                Heights `json:"commits"`
+}
+
+// SealIndex describes the tree of a protocol.HistorySeal.
+type SealIndex struct {
+	// Blocks are the heights of the leaves.
+	Blocks Heights `json:"blocks"`
+	// Peaks are as in protocol.BlockAccumulator.
+	Peaks []protocol.Hash `json:"peaks"`
+}
+
+// FindLeafIndex returns the index of the leaf of height.
+func (s *SealIndex) FindLeafIndex(height uint64) (leafIndex uint64, isFound bool) {
+	for _, heights := range s.Blocks {
+		if heights.Contains(height) {
+			return leafIndex + height - heights.First, true
+		}
+		leafIndex += heights.Last - heights.First + 1
+	}
+	return 0, false
+}
+
+// Heights is a set of heights, whose JSON form is a list of [first, last] pairs.
+type Heights eventlog.Ranges
+
+// MarshalJSON implements json.Marshaler.
+func (h Heights) MarshalJSON() ([]byte, error) {
+	pairs := make([][2]uint64, len(h))
+	for index, heights := range h {
+		pairs[index] = [2]uint64{heights.First, heights.Last}
+	}
+	return json.Marshal(pairs)
+}
+
+// UnmarshalJSON implements json.Unmarshaler. It checks the invariant of eventlog.Ranges.
+func (h *Heights) UnmarshalJSON(encoded []byte) error {
+	var pairs [][2]uint64
+	if err := json.Unmarshal(encoded, &pairs); err != nil {
+		return err
+	}
+	*h = nil
+	minHeight := uint64(1)
+	for _, pair := range pairs {
+		if pair[0] < minHeight || pair[1] < pair[0] || pair[1] > math.MaxInt64 {
+			return fmt.Errorf("heights %d to %d are not an ascending range from height %d or above", pair[0], pair[1], minHeight)
+		}
+		*h = append(*h, eventlog.HeightRange{First: pair[0], Last: pair[1]})
+		minHeight = pair[1] + 2
+	}
+	return nil
+}
+
+// Check fails unless m describes an archive of this format for the ledger identity.
+func (m *Manifest) Check(identity protocol.LedgerIdentity) error {
+	switch {
+	case m.FormatVersion != FormatVersion:
+		return fmt.Errorf("format_version is %d, expected %d", m.FormatVersion, FormatVersion)
+	case m.NetworkID != identity.NetworkID || m.LedgerID != identity.LedgerID:
+		return fmt.Errorf("the archive holds ledger %.64q of network %s, expected ledger %q of network %s",
+			m.LedgerID, m.NetworkID, identity.LedgerID, identity.NetworkID)
+	}
+	return nil
+}
