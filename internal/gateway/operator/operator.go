@@ -5,6 +5,7 @@
 package operator
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -35,6 +36,8 @@ const (
 	// batchTimeout exceeds a wallet's wait, since a late receipt still confirms the validator sets.
 	batchTimeout     = 4 * time.Second
 	maxResponseBytes = 1024
+	// maxClockError is the most by which a peer's clock can differ without making the evidence of a stall late.
+	maxClockError = 200 * time.Millisecond
 )
 
 var errUnusableConfirmation = errors.New("the confirmation has an invalid signature, or differs from this gateway's tips or clock")
@@ -198,6 +201,7 @@ func (o *Operator) collectConfirmations(
 	ctx, cancel := context.WithTimeout(ctx, batchTimeout)
 	defer cancel()
 	send := func(ctx context.Context, receiver *peer) (*trust.Confirmation, error) {
+		requestTime := time.Now()
 		response, err := receiver.service.ConfirmSubmissions(ctx, connect.NewRequest(&proofrelayv1.ConfirmSubmissionsRequest{Submissions: submissions}))
 		if err != nil {
 			// Without the Connect code, the pool also suspends a peer that answers `unavailable`.
@@ -208,8 +212,12 @@ func (o *Operator) collectConfirmations(
 			return !trust.SupportsClaim(confirmation, tip.GetLedgerId(), trust.ConvertTip(tip, bootclock.Time{}), time.Now())
 		}
 		signer, isValid := trust.BatchIdentity{NetworkID: o.networkID, Root: root}.VerifyConfirmation(confirmation, o.operatorIndexes)
-		if !isValid || signer.Index != receiver.operatorIndex || slices.ContainsFunc(gateway.ListClaimedTips(), isUnsupported) {
+		ownTips := gateway.ListClaimedTips()
+		if !isValid || signer.Index != receiver.operatorIndex || slices.ContainsFunc(ownTips, isUnsupported) {
 			return nil, errUnusableConfirmation
+		}
+		if len(submissions) == 0 && !supportsEvidence(confirmation, ownTips, requestTime) {
+			o.peers.Demote(receiver)
 		}
 		return confirmation, nil
 	}
@@ -225,4 +233,15 @@ func (o *Operator) collectConfirmations(
 		}
 	}
 	return nil
+}
+
+// supportsEvidence reports whether confirmation, the answer to a request at requestTime, could also replace the proofs
+// of the parameters and show a stall. A peer that fails this still signs valid receipts, but another is preferred.
+func supportsEvidence(confirmation *trust.Confirmation, ownTips []*proofrelayv1.LedgerTip, requestTime time.Time) bool {
+	signedTime := time.UnixMilli(int64(confirmation.GetTimeMs()))
+	differs := func(own *proofrelayv1.LedgerTip) bool {
+		signed := trust.FindTip(confirmation.GetTips(), own.GetLedgerId())
+		return signed.GetHeight() > own.GetHeight() || (own.GetParametersHash() != nil && !bytes.Equal(signed.GetParametersHash(), own.GetParametersHash()))
+	}
+	return requestTime.Sub(signedTime) < maxClockError && time.Until(signedTime) < maxClockError && !slices.ContainsFunc(ownTips, differs)
 }

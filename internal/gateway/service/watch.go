@@ -13,6 +13,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
 	"github.com/proofrelay/proofrelay/internal/apiserver/caller"
 	"github.com/proofrelay/proofrelay/internal/gateway/index"
+	"github.com/proofrelay/proofrelay/internal/gateway/mirror"
 	"github.com/proofrelay/proofrelay/internal/gateway/submit"
 	"github.com/proofrelay/proofrelay/internal/gateway/upstream"
 	"github.com/proofrelay/proofrelay/internal/gateway/watch"
@@ -149,7 +150,7 @@ func (w *Watch) Start(signed []byte) {
 		} else if w.transaction != nil {
 			return nil
 		}
-		if err := w.checkProgress(false); err != nil {
+		if err := w.checkProgress(checkCurrent, false); err != nil {
 			return err
 		}
 		// The submission of an expired transaction would replace its proven result by an unproven rejection.
@@ -234,14 +235,16 @@ func (w *Watch) readIndex() error {
 	return w.refreshState()
 }
 
+func checkCurrent(ledger *mirror.Ledger) error { return ledger.Follower.CheckCurrent() }
+
 // checkProgress fails if the ledger that decides the next state is lost, so that the client moves to another gateway.
 // toleratesLag keeps the watch meanwhile.
-func (w *Watch) checkProgress(toleratesLag bool) error {
+func (w *Watch) checkProgress(checkCurrent func(*mirror.Ledger) error, toleratesLag bool) error {
 	deciding := w.ledger
-	if w.state == stateSaved && (w.ledger.Follower.CheckCurrent() == nil || !w.awaitsRefund()) {
+	if w.state == stateSaved && (checkCurrent(w.ledger) == nil || !w.awaitsRefund()) {
 		deciding = w.ledger.Counterparty
 	}
-	lagErr := deciding.Follower.CheckCurrent()
+	lagErr := checkCurrent(deciding)
 	if lagErr != nil && toleratesLag {
 		return nil
 	}

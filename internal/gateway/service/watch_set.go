@@ -11,7 +11,10 @@ import (
 	"github.com/proofrelay/proofrelay/internal/poll"
 )
 
-const progressCheckInterval = time.Second
+const (
+	progressCheckInterval = time.Second
+	progressChunkLength   = 1024
+)
 
 // watchSet holds the running watches.
 type watchSet struct {
@@ -56,10 +59,20 @@ func (g *Gateway) Run(ctx context.Context) {
 	for poll.Sleep(ctx, progressCheckInterval) == nil {
 		g.batchProofs.removeObsolete()
 		g.releaseQueue.SampleCongestion()
-		for _, w := range g.watches.listWatches() {
-			// A gateway that lags because it is saturated keeps its watches, since they would saturate the next one.
-			w.applyStep(func() error { return w.checkProgress(g.capacity.IsSaturated()) })
+		for watches := range slices.Chunk(g.watches.listWatches(), progressChunkLength) {
+			g.checkWatches(watches)
 		}
+	}
+}
+
+// checkWatches reads each ledger's readiness once, since that takes system calls.
+func (g *Gateway) checkWatches(watches []*Watch) {
+	lagErrors := [2]error{checkCurrent(g.ledgers[0]), checkCurrent(g.ledgers[1])}
+	getLagError := func(ledger *mirror.Ledger) error { return lagErrors[slices.Index(g.ledgers[:], ledger)] }
+	// A gateway that lags because it is saturated keeps its watches, since they would saturate the next one.
+	toleratesLag := g.capacity.IsSaturated()
+	for _, w := range watches {
+		w.applyStep(func() error { return w.checkProgress(getLagError, toleratesLag) })
 	}
 }
 
