@@ -64,6 +64,7 @@ func (m *measurement) startWallets(ctx context.Context) error {
 	m.wallets.Start(wallet.Config{
 		NetworkPath:          m.unproxiedNetworkPath,
 		Checkpoints:          m.setChanges.GetCheckpoints(),
+		Profiler:             m.getProfiler(),
 		Links:                m.describeClientLinks(),
 		WalletsPerConnection: m.plan.Scenario.WalletsPerConnection,
 		ForwardsAddresses:    m.plan.Scenario.WalletsPerConnection > 1 || m.injector == nil,

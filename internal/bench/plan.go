@@ -33,6 +33,8 @@ type Inputs struct {
 	TracePath string
 	Seed      uint64
 	Shard     workload.Shard
+	// ProfileDirectory, if set, receives a CPU profile of each process.
+	ProfileDirectory string
 }
 
 // Plan is a set of validated inputs.

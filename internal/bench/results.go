@@ -8,9 +8,9 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
 	"time"
 
+	"github.com/proofrelay/proofrelay/internal/bench/cputime"
 	"github.com/proofrelay/proofrelay/internal/bench/load"
 	"github.com/proofrelay/proofrelay/internal/bench/monitor"
 	"github.com/proofrelay/proofrelay/internal/bench/report"
@@ -95,10 +95,7 @@ func (m *measurement) recordGeneratorStatistics(statistics load.Statistics) {
 	generator.LastError = statistics.LastError
 	generator.ResubmittedRequests = statistics.ResubmittedRequests
 	generator.PeakResidentBytes = monitor.ReadPeakResidentBytes(os.Getpid())
-	var usage syscall.Rusage
-	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) == nil {
-		generator.CPUSeconds = report.Round(time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds())
-	}
+	generator.CPUSeconds = report.Round(cputime.GetOwn().Seconds())
 }
 
 func (m *measurement) recordWalletStatistics(statistics wallet.Statistics) {
@@ -114,6 +111,7 @@ func (m *measurement) recordWalletStatistics(statistics wallet.Statistics) {
 	figures.Bytes = statistics.Bytes
 	figures.Connections = statistics.Connections
 	figures.CPUSeconds = report.Round(statistics.CPUTime.Seconds())
+	m.result.RoleCPU.Seconds[report.RoleWallets] = report.Round(statistics.LoadCPUTime.Seconds())
 	if m.monitor != nil {
 		figures.GatewayCPUSeconds = new(report.Round(m.monitor.GetGatewayCPUSeconds()))
 	}
@@ -143,6 +141,7 @@ func (m *measurement) completeReport() {
 		m.recordAudit()
 		m.recordNetworkFigures()
 	}
+	result.RoleCPU.ComputeMeans(result.Offered)
 }
 
 func (m *measurement) recordAudit() {
@@ -171,5 +170,6 @@ func (m *measurement) recordNetworkFigures() {
 	m.result.RelayFigures = m.relayStats.GetFigures(m.devnet.ListProcesses(devnet.RoleRelayer))
 	m.recordError(m.monitor.CheckVoteMetrics())
 	maps.Copy(m.result.MisbehaviorAttempts, m.monitor.CountMisbehaviorAttempts())
+	maps.Copy(m.result.RoleCPU.Seconds, m.monitor.SumLoadCPUSeconds())
 	m.result.ProcessFigures = m.monitor.GetFigures(m.result.RelayBytes, m.plan.Scenario.Growth)
 }

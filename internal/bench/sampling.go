@@ -7,15 +7,19 @@ import (
 	"sync"
 	"time"
 
+	"github.com/proofrelay/proofrelay/internal/bench/cputime"
 	"github.com/proofrelay/proofrelay/internal/bench/monitor"
+	"github.com/proofrelay/proofrelay/internal/bench/report"
 	"github.com/proofrelay/proofrelay/internal/poll"
 )
 
-// startSampling starts the progress log and the monitor.
+// startSampling starts the progress log, the profiles and the monitor.
 func (m *measurement) startSampling(ctx context.Context, expectedDuration time.Duration) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var sampling sync.WaitGroup
 	sampling.Go(func() { m.logProgress(ctx) })
+	sampling.Go(func() { m.measureOwnCPU(ctx) })
+	sampling.Go(func() { logProfileError(m.getProfiler().ProfileOwn(ctx, "harness", m.startTime)) })
 	if m.devnet != nil && m.isFirstShard() {
 		m.monitor = monitor.New(m.devnet, func() monitor.Progress {
 			counts := m.tracker.GetCounts()
@@ -26,11 +30,35 @@ func (m *measurement) startSampling(ctx context.Context, expectedDuration time.D
 			}
 		})
 		sampling.Go(func() { m.monitor.Run(ctx, m.startTime, expectedDuration) })
+		for _, process := range m.devnet.Processes {
+			sampling.Go(func() {
+				logProfileError(m.getProfiler().ProfileServer(ctx, process.Name, process.MetricsAddress, m.startTime))
+			})
+		}
 	}
 	return func() {
 		cancel()
 		sampling.Wait()
 	}
+}
+
+func (m *measurement) getProfiler() cputime.Profiler {
+	return cputime.Profiler{Directory: m.plan.ProfileDirectory, Duration: m.plan.Workload.Duration}
+}
+
+// logProfileError does not fail the run, because a fault may kill the profiled process.
+func logProfileError(err error) {
+	if err != nil {
+		slog.Warn("a CPU profile is missing", "error", err)
+	}
+}
+
+// measureOwnCPU records the CPU time of this process from the start of the load until ctx ends.
+func (m *measurement) measureOwnCPU(ctx context.Context) {
+	_ = poll.Sleep(ctx, time.Until(m.startTime)) // The figure of an aborted run is 0.
+	initial := cputime.GetOwn()
+	<-ctx.Done()
+	m.result.RoleCPU.Seconds[report.RoleHarness] = report.Round((cputime.GetOwn() - initial).Seconds())
 }
 
 func (m *measurement) logProgress(ctx context.Context) {

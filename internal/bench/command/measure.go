@@ -50,6 +50,7 @@ func newMeasuringCommand(inputs *bench.Inputs, measure func(*cobra.Command, *ben
 
 func addLoadFlags(command *cobra.Command, inputs *bench.Inputs) {
 	command.Flags().StringVar(&inputs.TracePath, "trace", "", "send the transfers of the CSV `FILE` instead of the scenario's load")
+	command.Flags().StringVar(&inputs.ProfileDirectory, "cpu-profiles", "", "write a CPU profile of each process during the load to `DIRECTORY`")
 	command.Flags().Uint64Var(&inputs.Seed, "seed", 0, "`NUMBER` that determines the synthetic load (default random)")
 }
 

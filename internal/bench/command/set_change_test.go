@@ -51,7 +51,7 @@ func TestFeeCheckFollowsAChangeOfVotingPower(t *testing.T) {
 func TestWalletsUseOneConnectionAfterSetChanges(t *testing.T) {
 	w := newWorkspace(t, `"gateways": 3, "validator_set_changes": 11, "validators": {"osprey": 2},
 		"load": [{"source": "kestrel", "rate": 20, "duration_s": 2, "client": "wallet"}]`)
-	w.startCommand(runCommandLine + " --dir devnet").requireExit(exitPassed)
+	w.startCommand(runCommandLine).requireExit(exitPassed)
 	wallets := w.loadReport("report.json").Wallet
 	require.Positive(t, wallets.Completed)
 	require.Zero(t, wallets.Failed)

@@ -23,7 +23,7 @@ func TestWalletsGetTheOutcomesThatTheCheckersFind(t *testing.T) {
 			500,kestrel,own,5,2,ukes,9,4
 			18000,kestrel,own,5,2,ukes,9,0
 			18000,kestrel,own,9999,2,uosp,1,0`)
-			w.startCommand(runCommandLine + " --trace trace.csv").requireExit(exitPassed)
+			w.startCommand(runCommandLine + " --trace trace.csv --cpu-profiles profiles").requireExit(exitPassed)
 
 			result := w.loadReport("report.json")
 			require.Equal(t, report.Counts{Offered: 7, Saved: 6, Rejected: 1, Credited: 5, Refunded: 1}, result.Counts)
@@ -35,6 +35,11 @@ func TestWalletsGetTheOutcomesThatTheCheckersFind(t *testing.T) {
 			require.GreaterOrEqual(t, result.Wallet.Requests, 3*result.Saved, "a wallet reads a tip, submits and reads a balance")
 			require.Greater(t, result.Wallet.BytesPerTransfer, 1000.0)
 			require.False(t, result.Wallet.Multiplexed)
+			require.EqualValues(t, 1, result.RefundLatency["kestrel"].Count)
+			for _, role := range []string{report.RoleWallets, report.RoleValidators, report.RoleHarness} {
+				require.Positive(t, result.RoleCPU.PerTransfer[role], role)
+			}
+			require.FileExists(t, w.resolvePath("profiles/harness.pprof"))
 		})
 	}
 }

@@ -63,6 +63,19 @@ func (m *Monitor) GetGatewayCPUSeconds() float64 {
 	return m.samples[lastIndex].gatewayCPUSeconds - m.samples[0].gatewayCPUSeconds
 }
 
+// SumLoadCPUSeconds returns the CPU time of each role's processes during a finished Run, by key of report.RoleCPU.
+func (m *Monitor) SumLoadCPUSeconds() map[string]float64 {
+	seconds := make(map[string]float64)
+	for role, states := range map[string][]*processState{
+		report.RoleValidators: slices.Concat(m.validators[:]...), report.RoleRelayers: m.relayers, report.RoleGateways: m.gateways,
+	} {
+		for _, state := range states {
+			seconds[role] = report.Round(seconds[role] + state.getUsage().LoadCPUSeconds)
+		}
+	}
+	return seconds
+}
+
 // CheckVoteMetrics returns an error if double_signs is 0 only because no validator of a ledger was scraped.
 func (m *Monitor) CheckVoteMetrics() error {
 	for ledgerIndex, counters := range m.samples[len(m.samples)-1].counters {

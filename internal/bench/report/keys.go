@@ -18,6 +18,7 @@ const wildcard = "*"
 func CheckKeys(definition *scenario.Scenario) error {
 	keySets := map[string][]string{
 		"ledger":   {scenario.Ledgers[0].ID, scenario.Ledgers[1].ID},
+		"cpu_role": {RoleWallets, RoleGateways, RoleValidators, RoleRelayers, RoleHarness},
 		"behavior": slices.Sorted(maps.Keys(definition.Relayers)),
 	}
 	keySets["customer"] = slices.Sorted(maps.Keys(definition.Customers))

@@ -97,6 +97,10 @@ func (r *Report) addShard(shard *Report) {
 			r.Upgrade.Refusal[ledgerID] = max(r.Upgrade.Refusal[ledgerID], seconds)
 		}
 	}
+	for role, seconds := range shard.RoleCPU.Seconds {
+		r.RoleCPU.Seconds[role] = Round(r.RoleCPU.Seconds[role] + seconds)
+	}
+	r.RoleCPU.ComputeMeans(r.Offered)
 	r.LoadGenerator.addShard(&shard.LoadGenerator)
 }
 

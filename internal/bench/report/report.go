@@ -59,6 +59,7 @@ type Report struct {
 	Slowest             []Credit            `json:"slowest"`
 	Recovery            float64             `json:"recovery_s"`
 	LoadGenerator       LoadGenerator       `json:"load_generator"`
+	RoleCPU             RoleCPU             `json:"role_cpu"`
 	// SlowCreditRecovery is indexed by the offset of a fault's end, in whole seconds.
 	SlowCreditRecovery map[string]float64 `json:"slow_credit_recovery_s,omitempty"`
 	// Wallet is set if the load has wallets, and Upgrade if the scenario has activation_s.
@@ -172,6 +173,7 @@ func New() *Report {
 		Phases:              map[string]*Phase{},
 		MisbehaviorAttempts: map[string]uint64{}, CustomersAccepted: map[string]uint64{}, MissedSlotsBySource: map[string]uint64{},
 		LoadGenerator:    LoadGenerator{Refusals: map[string]uint64{}},
+		RoleCPU:          RoleCPU{Seconds: map[string]float64{}},
 		RefundedBySource: map[string]uint64{scenario.Ledgers[0].ID: 0, scenario.Ledgers[1].ID: 0},
 	}
 }

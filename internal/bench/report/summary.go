@@ -89,6 +89,7 @@ func (r *Report) summarizeTransfers(addLine func(string, ...any)) {
 	addLine("load generator: lag p99 %.3f s, request p99 %.3f s, %.0f CPU s, %d MB; requests: %d overloaded, %d failed, %d resubmitted",
 		generator.Lag.P99, generator.RequestLatency.P99, generator.CPUSeconds, generator.PeakResidentBytes/bytesPerMegabyte,
 		generator.OverloadLatency.Count, generator.FailedRequests, generator.ResubmittedRequests)
+	addLine("CPU us/transfer by role: %s", formatEntries(r.RoleCPU.PerTransfer, formatNumber))
 	if len(generator.Refusals) > 0 {
 		addLine("refusals, including those that were retried: %s", formatEntries(generator.Refusals, formatNumber))
 	}

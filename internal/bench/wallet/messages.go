@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/bench/cputime"
 	"github.com/proofrelay/proofrelay/internal/bench/dialer"
 	"github.com/proofrelay/proofrelay/internal/bench/tracker"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -38,6 +39,7 @@ type Config struct {
 	OnlineCount int
 	// DropOnOverload ends a wallet that is refused before it has signed.
 	DropOnOverload bool
+	Profiler       cputime.Profiler
 }
 
 // Job is the transfer of one wallet.
@@ -62,9 +64,11 @@ type Job struct {
 	IsFirstTimeReceiver bool
 }
 
-// Usage is the traffic of a set of wallets.
+// Usage is the traffic and the CPU time of a set of wallets.
 type Usage struct {
 	Requests, Bytes, Connections uint64
+	// LoadCPUTime excludes the time before the start time was known, in which the online wallets connect.
+	LoadCPUTime time.Duration
 }
 
 // request is a message to a worker. With no field set, it asks for a response with Usage.

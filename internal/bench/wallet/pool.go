@@ -223,6 +223,7 @@ func (p *Pool) Stop(ctx context.Context) Statistics {
 		p.statistics.Requests += worker.usage.Requests
 		p.statistics.Bytes += worker.usage.Bytes
 		p.statistics.Connections += worker.usage.Connections
+		p.statistics.LoadCPUTime += worker.usage.LoadCPUTime
 	}
 	p.mutex.Unlock()
 	p.receivers.Wait()

@@ -7,12 +7,16 @@ import (
 	"crypto/x509"
 	"errors"
 	"io"
+	"log/slog"
 	"net/http"
 	"os"
+	"strconv"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/bench/cputime"
 	"github.com/proofrelay/proofrelay/internal/bench/dialer"
 	"github.com/proofrelay/proofrelay/internal/bench/subprocess"
 	"github.com/proofrelay/proofrelay/internal/bench/tracker"
@@ -40,12 +44,18 @@ type worker struct {
 	multiplexer      *multiplexer
 	multiplexerMutex sync.Mutex
 	onlineClients    []*client.Client
+	// preparationCPUTime is the CPU time at which the worker got its start time.
+	preparationCPUTime time.Duration
+	profiling          sync.WaitGroup
 }
 
 // RunWorker serves a Pool until input ends.
 func RunWorker(ctx context.Context, input io.Reader, output io.WriteCloser) error {
 	w := &worker{stream: subprocess.NewStream[response, request](input, output), headerCache: client.NewHeaderCache()}
 	defer w.stream.Close()
+	defer w.profiling.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	var startErr error
 	err := w.stream.Receive(func(message *request) {
 		switch {
@@ -55,13 +65,14 @@ func RunWorker(ctx context.Context, input io.Reader, output io.WriteCloser) erro
 				w.stream.Close() // The pool then closes the input.
 			}
 		case !message.StartTime.IsZero():
-			w.dialer.SetStartTime(message.StartTime)
+			w.preparationCPUTime = cputime.GetOwn()
+			w.setStartTime(ctx, message.StartTime)
 		case message.Job != nil:
 			go func() {
 				w.stream.Send(response{WalletID: message.Job.WalletID, Result: new(w.runJob(ctx, message.Job))})
 			}()
 		default:
-			usage := &Usage{Requests: w.requestCount.Load()}
+			usage := &Usage{Requests: w.requestCount.Load(), LoadCPUTime: cputime.GetOwn() - w.preparationCPUTime}
 			usage.Connections, usage.Bytes = w.dialer.GetTotals()
 			w.stream.Send(response{Usage: usage})
 		}
@@ -86,7 +97,23 @@ func (w *worker) applyConfig(ctx context.Context, message *request) (err error) 
 		}
 		w.tlsConfig.RootCAs.AppendCertsFromPEM(certificates)
 	}
+	if startTime := w.config.Links.StartTime; !startTime.IsZero() {
+		w.setStartTime(ctx, startTime)
+	}
 	return w.connectOnlineWallets(ctx, message.Online)
+}
+
+func (w *worker) setStartTime(ctx context.Context, startTime time.Time) {
+	w.dialer.SetStartTime(startTime)
+	name := "wallets/new/"
+	if len(w.onlineClients) > 0 {
+		name = "wallets/online/"
+	}
+	w.profiling.Go(func() {
+		if err := w.config.Profiler.ProfileOwn(ctx, name+strconv.Itoa(os.Getpid()), startTime); err != nil {
+			slog.Warn("a CPU profile is missing", "error", err)
+		}
+	})
 }
 
 // openClient returns a new instance of the SDK at the address of walletID.
