@@ -1,6 +1,6 @@
 // Package faultygateway implements the misbehaving gateways of benchmark scenarios. Each is a reverse proxy in
-// front of an unmodified gateway, so it looks healthy in everything that its behavior does not alter. The
-// package is linked into proofrelay-bench only.
+// front of an unmodified gateway, so it looks healthy in everything that its behavior does not alter. That
+// gateway has a valid operator key. The package is linked into proofrelay-bench only.
 package faultygateway
 
 import (
@@ -33,6 +33,8 @@ const (
 	behaviorDrop = "drop_submissions"
 	// behaviorStale forwards transactions, but repeats its first response to each request and shows no progress.
 	behaviorStale = "old_state"
+	// behaviorWithhold is honest until a watch has its result. It keeps that, and repeats the latest evidence.
+	behaviorWithhold = "withhold_results"
 )
 
 const (
@@ -44,7 +46,9 @@ const (
 )
 
 // ListBehaviors returns the names that NewProxy accepts, sorted.
-func ListBehaviors() []string { return []string{behaviorDrop, behaviorLie, behaviorStale} }
+func ListBehaviors() []string {
+	return []string{behaviorDrop, behaviorLie, behaviorStale, behaviorWithhold}
+}
 
 type proxy struct {
 	behavior     string
@@ -55,6 +59,10 @@ type proxy struct {
 
 	// latestProof is a valid proof of some earlier transaction.
 	latestProof atomic.Pointer[[]byte]
+	// latestEvidence is valid evidence of some earlier wait.
+	latestEvidence atomic.Pointer[proofrelayv1.WaitEvidence]
+	// firstEvidence maps a ledger ID to the *proofrelayv1.WaitEvidence that behaviorStale repeats.
+	firstEvidence sync.Map
 	// firstUpdate has the heights at which behaviorStale stays.
 	firstUpdate atomic.Pointer[proofrelayv1.WatchTransactionResponse]
 
@@ -84,6 +92,10 @@ func NewProxy(behavior, upstreamAddress string, countAttempt func()) (http.Handl
 	})
 	const watchPath = proofrelayv1connect.GatewayServiceWatchTransactionProcedure
 	router.Handle(watchPath, connect.NewServerStreamHandler(watchPath, p.watchTransaction))
+	if behavior == behaviorStale {
+		const tipsPath = proofrelayv1connect.GatewayServiceGetTipsProcedure
+		router.Handle(tipsPath, connect.NewUnaryHandlerSimple(tipsPath, p.getTips))
+	}
 	router.HandleFunc("GET /v1/wallet", p.serveWalletSocket)
 	if behavior == behaviorDrop {
 		const submitPath = proofrelayv1connect.LedgerServiceSubmitTransactionsProcedure
@@ -112,7 +124,7 @@ func (p *proxy) RoundTrip(request *http.Request) (*http.Response, error) {
 	request = request.Clone(request.Context())
 	request.Header.Set(forwardedHeader, request.Context().Value(clientAddressKey{}).(string))
 	request.Header.Del("Accept-Encoding")
-	if p.behavior == behaviorDrop || request.Header.Get("Content-Type") != "application/proto" {
+	if p.behavior == behaviorDrop || p.behavior == behaviorWithhold || request.Header.Get("Content-Type") != "application/proto" {
 		return p.transport.RoundTrip(request)
 	}
 	requestBody, _ := peekBody(&request.Body)

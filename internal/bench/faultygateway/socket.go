@@ -2,6 +2,7 @@ package faultygateway
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/http"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/gateway/walletsocket"
 )
 
 type socketResponse = proofrelayv1.WalletResponse
@@ -38,8 +40,7 @@ func (p *proxy) serveWalletSocket(writer http.ResponseWriter, upgrade *http.Requ
 	}
 	ctx := upgrade.Context()
 	socket := &walletSocket{proxy: p, connection: connection}
-	if tips := upgrade.URL.Query().Get("tips"); tips != "" {
-		getTips := &proofrelayv1.GetTipsRequest{OmitProofs: tips == "claims"}
+	if getTips := walletsocket.ParseTipsQuery(upgrade.URL.Query()); getTips != nil {
 		socket.startRequest(ctx, &proofrelayv1.WalletRequest{Request: &proofrelayv1.WalletRequest_GetTips{GetTips: getTips}})
 	}
 	for {
@@ -77,11 +78,11 @@ func (s *walletSocket) answerRequest(ctx context.Context, request *proofrelayv1.
 	switch {
 	case request.GetWatch() != nil:
 		return s.forwardWatch(ctx, request.GetWatch(), func(update *watchUpdate) error {
-			if update.GetState() == proofrelayv1.TransactionState_TRANSACTION_STATE_UNSPECIFIED && update.GetReceipt() == nil {
+			if update.GetState() == proofrelayv1.TransactionState_TRANSACTION_STATE_UNSPECIFIED && update.GetReceipt() == nil && update.GetEvidence() == nil {
 				return nil // A socket has no heartbeats.
 			}
 			return s.sendResponse(request.GetRequestId(), &socketResponse{
-				HasMore: update.GetReceipt() != nil || !isLastUpdate(request.GetWatch(), update), Response: &proofrelayv1.WalletResponse_Update{Update: update},
+				HasMore: !isLastUpdate(request.GetWatch(), update), Response: &proofrelayv1.WalletResponse_Update{Update: update},
 			})
 		})
 	case request.GetSubmit() != nil:
@@ -98,19 +99,29 @@ func (s *walletSocket) answerRequest(ctx context.Context, request *proofrelayv1.
 			return err
 		}
 		response.Response = &proofrelayv1.WalletResponse_Balances{Balances: balances.Msg}
-	default:
-		tips, err := s.gateway.GetTips(ctx, connect.NewRequest(request.GetGetTips()))
+	case request.GetListSetChanges() != nil:
+		query := &proofrelayv1.ListValidatorSetChangesRequest{AfterHeight: request.GetListSetChanges().GetAfterHeight()}
+		page, err := s.newLedgerClient(request.GetListSetChanges().GetLedgerId()).ListValidatorSetChanges(ctx, connect.NewRequest(query))
 		if err != nil {
 			return err
 		}
-		response.Response = &proofrelayv1.WalletResponse_Tips{Tips: tips.Msg}
+		response.Response = &proofrelayv1.WalletResponse_SetChanges{SetChanges: page.Msg}
+	case request.GetGetTips() == nil:
+		return connect.NewError(connect.CodeInvalidArgument, errors.New("the request is of an unknown kind"))
+	default:
+		tips, err := s.getTips(ctx, request.GetGetTips())
+		if err != nil {
+			return err
+		}
+		response.Response = &proofrelayv1.WalletResponse_Tips{Tips: tips}
 	}
 	return s.sendResponse(request.GetRequestId(), response)
 }
 
 func isLastUpdate(request *watchRequest, update *watchUpdate) bool {
 	switch update.GetState() {
-	case proofrelayv1.TransactionState_TRANSACTION_STATE_UNKNOWN, proofrelayv1.TransactionState_TRANSACTION_STATE_PENDING:
+	case proofrelayv1.TransactionState_TRANSACTION_STATE_UNSPECIFIED, proofrelayv1.TransactionState_TRANSACTION_STATE_UNKNOWN,
+		proofrelayv1.TransactionState_TRANSACTION_STATE_PENDING:
 		return false
 	case proofrelayv1.TransactionState_TRANSACTION_STATE_SAVED, proofrelayv1.TransactionState_TRANSACTION_STATE_CREDITED:
 		return update.GetState() == request.GetUntil()

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/internal/bench/misbehavior"
 	"github.com/proofrelay/proofrelay/internal/poll"
@@ -17,6 +19,9 @@ type (
 	watchUpdate  = proofrelayv1.WatchTransactionResponse
 )
 
+// replayInterval separates the updates of a watch whose result the proxy withholds.
+const replayInterval = time.Second
+
 func (p *proxy) watchTransaction(ctx context.Context, request *connect.Request[watchRequest], stream *connect.ServerStream[watchUpdate]) error {
 	return p.forwardWatch(ctx, request.Msg, stream.Send)
 }
@@ -26,29 +31,53 @@ func (p *proxy) forwardWatch(ctx context.Context, request *watchRequest, sendUpd
 	if p.behavior == behaviorLie && rand.IntN(2) == 0 {
 		return sendUpdate(p.inventResult())
 	}
-	if transaction, err := protocol.DecodeTransaction(request.GetTransaction()); err == nil && p.behavior == behaviorDrop {
-		// Watching the ID alone gives real heartbeats, with advancing heights.
-		request.Id = protocol.SignedTransaction(request.GetTransaction()).ID().String()
-		request.ValidUntilHeight = transaction.ValidUntilHeight
-		request.Transaction = nil
+	if p.behavior == behaviorDrop {
+		if err := p.dropTransaction(ctx, request, sendUpdate); err != nil {
+			return err
+		}
 	}
 	updates, err := p.gateway.WatchTransaction(ctx, connect.NewRequest(request))
 	if err != nil {
 		return err
 	}
 	defer updates.Close()
+	var evidence *proofrelayv1.WaitEvidence
 	for updates.Receive() {
-		if err := sendUpdate(p.alterUpdate(updates.Msg())); err != nil {
+		update := p.alterUpdate(request, updates.Msg())
+		if update.GetEvidence() != nil {
+			evidence = update.GetEvidence()
+		}
+		if err := sendUpdate(update); err != nil {
 			return err
 		}
 	}
-	// A gateway that has not reached the final state would not end the stream.
-	for p.behavior == behaviorStale && updates.Err() == nil && poll.Sleep(ctx, time.Second) == nil {
-		if err := sendUpdate(p.alterUpdate(new(watchUpdate))); err != nil {
+	// A gateway that has not reached the final state would not end the stream, and would keep explaining the wait.
+	for (p.behavior == behaviorStale || p.behavior == behaviorWithhold) && updates.Err() == nil && poll.Sleep(ctx, replayInterval) == nil {
+		if err := sendUpdate(p.alterUpdate(request, &watchUpdate{Evidence: evidence})); err != nil {
 			return err
 		}
 	}
 	return updates.Err()
+}
+
+// dropTransaction removes the transaction from request. Watching its ID alone gives real heartbeats and evidence, with
+// advancing heights. No honest operator signs for a transaction that it has not received, so the wallet gets their
+// signatures of its bare challenge instead.
+func (p *proxy) dropTransaction(ctx context.Context, request *watchRequest, sendUpdate func(*watchUpdate) error) error {
+	if transaction, err := protocol.DecodeTransaction(request.GetTransaction()); err == nil {
+		request.Id = protocol.SignedTransaction(request.GetTransaction()).ID().String()
+		request.ValidUntilHeight = transaction.ValidUntilHeight
+		request.Transaction = nil
+	}
+	challenge := request.GetChallenge()
+	if request.Challenge = nil; len(challenge) == 0 {
+		return nil
+	}
+	tips, err := p.gateway.GetTips(ctx, connect.NewRequest(&proofrelayv1.GetTipsRequest{OmitProofs: true, Challenge: challenge}))
+	if err != nil || tips.Msg.GetReceipt() == nil {
+		return err
+	}
+	return sendUpdate(&watchUpdate{Receipt: tips.Msg.GetReceipt()})
 }
 
 // inventResult returns a final answer for a transaction that the proxy has not submitted.
@@ -66,15 +95,17 @@ func (p *proxy) inventResult() *watchUpdate {
 	return results[rand.IntN(len(results))]
 }
 
-func (p *proxy) alterUpdate(update *watchUpdate) *watchUpdate {
+// alterUpdate keeps every receipt, because a wallet that has one relies on this gateway for longer.
+func (p *proxy) alterUpdate(request *watchRequest, update *watchUpdate) *watchUpdate {
 	switch proof := update.GetProof(); {
 	case p.behavior == behaviorStale:
-		p.firstUpdate.CompareAndSwap(nil, update)
-		first := p.firstUpdate.Load()
-		state := min(update.GetState(), proofrelayv1.TransactionState_TRANSACTION_STATE_PENDING)
-		return &watchUpdate{State: state, SourceHeight: first.GetSourceHeight(), DestinationHeight: first.GetDestinationHeight()}
+		return p.revertUpdate(update)
+	case p.behavior == behaviorWithhold && isLastUpdate(request, update):
+		return &watchUpdate{SourceHeight: update.GetSourceHeight(), DestinationHeight: update.GetDestinationHeight()}
 	case p.behavior == behaviorDrop && update.GetState() == proofrelayv1.TransactionState_TRANSACTION_STATE_UNKNOWN:
 		update.State = proofrelayv1.TransactionState_TRANSACTION_STATE_PENDING
+	case p.behavior == behaviorLie && update.GetEvidence() != nil:
+		update.Evidence = p.falsifyEvidence(update.GetEvidence())
 	case p.behavior == behaviorLie && len(proof) > 0:
 		p.latestProof.Store(&proof)
 		if rand.IntN(2) == 0 {
@@ -84,4 +115,35 @@ func (p *proxy) alterUpdate(update *watchUpdate) *watchUpdate {
 		}
 	}
 	return update
+}
+
+// revertUpdate returns update with the first heights and the first evidence that the proxy has seen.
+func (p *proxy) revertUpdate(update *watchUpdate) *watchUpdate {
+	if update.GetSourceHeight() > 0 {
+		p.firstUpdate.CompareAndSwap(nil, update)
+	}
+	first := p.firstUpdate.Load()
+	reverted := &watchUpdate{
+		State: min(update.GetState(), proofrelayv1.TransactionState_TRANSACTION_STATE_PENDING), Receipt: update.GetReceipt(),
+		SourceHeight: first.GetSourceHeight(), DestinationHeight: first.GetDestinationHeight(),
+	}
+	if evidence := update.GetEvidence(); evidence != nil {
+		firstEvidence, _ := p.firstEvidence.LoadOrStore(evidence.GetLedgerId(), evidence)
+		// Fresh confirmations beside an old header are the closest that the gateway can get to evidence of a stall.
+		reverted.Evidence = proto.CloneOf(firstEvidence.(*proofrelayv1.WaitEvidence))
+		if rand.IntN(2) == 0 {
+			reverted.Evidence.Confirmations = evidence.GetConfirmations()
+		}
+	}
+	return reverted
+}
+
+// falsifyEvidence returns the previous evidence, which usually belongs to another batch or block, or corrupts the header.
+func (p *proxy) falsifyEvidence(evidence *proofrelayv1.WaitEvidence) *proofrelayv1.WaitEvidence {
+	if previous := p.latestEvidence.Swap(evidence); previous != nil && rand.IntN(2) == 0 {
+		return previous
+	}
+	corrupted := proto.CloneOf(evidence)
+	corrupted.Header = misbehavior.FlipRandomBit(evidence.GetHeader())
+	return corrupted
 }

@@ -63,12 +63,21 @@ func checkQuery(query url.Values) error {
 
 // answerQuery sends the messages that the query string asks for. They share one write with the response to the upgrade.
 func (s *socket) answerQuery(query url.Values) {
-	if tips := query.Get("tips"); tips != "" {
-		response, err := s.getTips(&proofrelayv1.GetTipsRequest{
-			OmitProofs: tips == "claims", AcceptConfirmations: tips == "confirmed",
-			UpgradeLedgerId: query.Get("upgrade"), ProofLedgerId: query.Get("ledger"),
-		})
+	if request := ParseTipsQuery(query); request != nil {
+		response, err := s.getTips(request)
 		s.sendResult(0, response, err)
+	}
+}
+
+// ParseTipsQuery returns the request that the query parameters of a socket's URL stand for, or nil.
+func ParseTipsQuery(query url.Values) *proofrelayv1.GetTipsRequest {
+	tips := query.Get("tips")
+	if tips == "" {
+		return nil
+	}
+	return &proofrelayv1.GetTipsRequest{
+		OmitProofs: tips == "claims", AcceptConfirmations: tips == "confirmed",
+		UpgradeLedgerId: query.Get("upgrade"), ProofLedgerId: query.Get("ledger"),
 	}
 }
 
