@@ -34,6 +34,8 @@ type Options struct {
 	TLSKeyFile         string
 	// HasIdleStreams tunes HTTP/2 for connections whose streams mostly wait.
 	HasIdleStreams bool
+	// UpgradePath is the path of WebSockets that stay in the event loop, if the listener of Serve has one.
+	UpgradePath string
 	// Logger and Registerer may be nil.
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -50,6 +52,7 @@ type Server struct {
 	// certificate is nil without TLS.
 	certificate *certificateFiles
 	traffic     telemetry.Traffic
+	upgradePath string
 }
 
 // NewServer returns a Server. It fails only if the TLS files cannot be loaded.
@@ -70,6 +73,7 @@ func NewServer(options Options) (*Server, error) {
 		httpServer.TLSConfig = &tls.Config{
 			GetCertificate: certificate.getCertificate,
 			MinVersion:     tls.VersionTLS12,
+			NextProtos:     []string{"h2", "http/1.1"},
 			// Each record is a system call, and a client can use no proof before it has all of it.
 			DynamicRecordSizingDisabled: true,
 		}
@@ -88,6 +92,7 @@ func NewServer(options Options) (*Server, error) {
 		logLimiter:  rate.Sometimes{Interval: 10 * time.Second},
 		httpServer:  httpServer,
 		certificate: certificate,
+		upgradePath: options.UpgradePath,
 		traffic:     telemetry.NewTraffic(options.Registerer, listenerName),
 	}, nil
 }
@@ -98,17 +103,17 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, handler http.
 	s.httpServer.Handler = s.Admission.TrackDeliveries(handler)
 	listener = admission.NewPacedListener(s.traffic.WrapListener(listener))
 	s.httpServer.BaseContext = func(net.Listener) context.Context { return ctx }
+	if s.certificate != nil {
+		renewalCtx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		go s.certificate.followRenewals(renewalCtx, s.logger)
+		listener = tls.NewListener(listener, s.httpServer.TLSConfig.Clone())
+	}
+	if s.upgradePath != "" {
+		listener = newUpgradeListener(ctx, s, listener)
+	}
 	stopped := make(chan error, 1)
-	go func() {
-		if s.certificate != nil {
-			renewalCtx, cancel := context.WithCancel(ctx)
-			defer cancel()
-			go s.certificate.followRenewals(renewalCtx, s.logger)
-			stopped <- s.httpServer.ServeTLS(listener, "", "")
-		} else {
-			stopped <- s.httpServer.Serve(listener)
-		}
-	}()
+	go func() { stopped <- s.httpServer.Serve(listener) }()
 	select {
 	case err := <-stopped:
 		return fmt.Errorf("serve API on %s: %w", listener.Addr(), errors.Join(err, s.httpServer.Close()))

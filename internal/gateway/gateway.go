@@ -32,12 +32,14 @@ import (
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/apiserver"
 	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
+	"github.com/proofrelay/proofrelay/internal/apiserver/eventloop"
 	"github.com/proofrelay/proofrelay/internal/batchverify"
 	"github.com/proofrelay/proofrelay/internal/endpoints/baseurl"
 	"github.com/proofrelay/proofrelay/internal/gateway/capacity"
 	"github.com/proofrelay/proofrelay/internal/gateway/index"
 	"github.com/proofrelay/proofrelay/internal/gateway/mirror"
 	"github.com/proofrelay/proofrelay/internal/gateway/operator"
+	"github.com/proofrelay/proofrelay/internal/gateway/walletsocket"
 	"github.com/proofrelay/proofrelay/internal/gctuner"
 	"github.com/proofrelay/proofrelay/internal/telemetry"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -98,6 +100,10 @@ func openListener(ctx context.Context, address string) (net.Listener, error) {
 
 // Serve is Run on listener, which it closes.
 func Serve(ctx context.Context, listener net.Listener, options Options) (err error) {
+	defer listener.Close()
+	if listener, err = eventloop.AdoptListener(listener); err != nil {
+		return err
+	}
 	defer listener.Close()
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	if options.Retention < 0 {
@@ -238,6 +244,7 @@ func newServer(options Options, listenerName string, limits admission.Limits) (*
 		ListenerName:       listenerName,
 		Limits:             limits,
 		HasIdleStreams:     true,
+		UpgradePath:        walletsocket.Path,
 		TLSCertificateFile: options.TLSCertificateFile,
 		TLSKeyFile:         options.TLSKeyFile,
 		Logger:             options.Logger,

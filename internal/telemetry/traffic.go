@@ -53,6 +53,9 @@ type countedConnection struct {
 	traffic Traffic
 }
 
+// NetConn returns the wrapped connection, as that of tls.Conn does.
+func (c *countedConnection) NetConn() net.Conn { return c.Conn }
+
 func (c *countedConnection) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
 	c.traffic.Ingress.Add(float64(count))

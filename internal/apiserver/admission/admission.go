@@ -122,7 +122,7 @@ func (c *Controller) NewServer(handler http.Handler) *http.Server {
 	return &http.Server{
 		Handler:        c.TrackDeliveries(handler),
 		Protocols:      &protocols,
-		ConnContext:    c.registerConnection,
+		ConnContext:    c.RegisterConnection,
 		ConnState:      c.connections.handleStateChange,
 		MaxHeaderBytes: 8 << 10,
 		// net/http would answer "OPTIONS *" without Handler.
@@ -232,6 +232,7 @@ func (c *Controller) writeRefusal(writer http.ResponseWriter, request *http.Requ
 // quota, and retains none of the request's buffers.
 func DetachContext(ctx, lifetime context.Context) context.Context {
 	r := getRequestState(ctx)
+	recordRequest(r.connection.socket)
 	detached := &requestState{controller: r.controller, connection: r.connection, quota: r.quota, isForwarded: r.isForwarded}
 	lifetime = context.WithValue(caller.NewContext(lifetime, caller.FromContext(ctx)), connectionContextKey{}, r.connection)
 	return context.WithValue(lifetime, requestStateKey{}, detached)

@@ -51,7 +51,7 @@ func newBlockingRoute(class Class, elementCount int) *blockingRoute {
 }
 
 func (b *blockingRoute) startRequests(t *testing.T, address, path string, requestCount int) (startedCount int) {
-	ctx := b.controller.registerConnection(t.Context(), &fakeSocket{address: netip.MustParseAddr(address)})
+	ctx := b.controller.RegisterConnection(t.Context(), &fakeSocket{address: netip.MustParseAddr(address)})
 	for range requestCount {
 		go b.handler.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodGet, path, nil))
 		synctest.Wait()

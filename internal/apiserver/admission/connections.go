@@ -72,8 +72,9 @@ func newRateLimiter(requestsPerSecond int) *rate.Limiter {
 	return rate.NewLimiter(rate.Limit(requestsPerSecond), 2*requestsPerSecond)
 }
 
-// registerConnection implements http.Server.ConnContext.
-func (c *Controller) registerConnection(ctx context.Context, socket net.Conn) context.Context {
+// RegisterConnection counts socket toward Limits.MaxConnections, and returns the context of its requests. It is the
+// ConnContext of NewServer.
+func (c *Controller) RegisterConnection(ctx context.Context, socket net.Conn) context.Context {
 	table := &c.connections
 	address := caller.ParseAddress(socket.RemoteAddr().String())
 	table.mutex.Lock()
@@ -128,8 +129,8 @@ func (t *connectionTable) removeConnection(removed *connection) {
 
 // handleStateChange implements http.Server.ConnState.
 func (t *connectionTable) handleStateChange(socket net.Conn, state http.ConnState) {
-	if paced, ok := unwrapTLS(socket).(*pacedConnection); ok && state == http.StateActive {
-		paced.hasRequest.Store(true)
+	if state == http.StateActive {
+		recordRequest(socket)
 	}
 	if state != http.StateClosed {
 		return
@@ -143,10 +144,13 @@ func (t *connectionTable) handleStateChange(socket net.Conn, state http.ConnStat
 
 // CloseHijacked closes the request's hijacked connection, which counts toward Limits.MaxConnections until then.
 func (c *Controller) CloseHijacked(ctx context.Context) {
-	socket := getConnection(ctx).socket
-	c.connections.handleStateChange(socket, http.StateClosed)
-	// A TLS close_notify alert would cost a write, which can block.
-	_ = unwrapTLS(socket).Close()
+	c.UnregisterConnection(ctx)
+	closeWithoutAlert(getConnection(ctx).socket)
+}
+
+// UnregisterConnection undoes the RegisterConnection that returned ctx.
+func (c *Controller) UnregisterConnection(ctx context.Context) {
+	c.connections.handleStateChange(getConnection(ctx).socket, http.StateClosed)
 }
 
 // PinConnection protects the request's connection from eviction until UnpinConnection. It reports false if that

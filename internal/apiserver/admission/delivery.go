@@ -108,7 +108,7 @@ func (d *delivery) enforceEviction() {
 	d.isAborted.Store(true)
 	time.AfterFunc(evictionTimeout, func() {
 		if !d.isClosed.Load() {
-			_ = unwrapTLS(d.connection.socket).Close()
+			closeWithoutAlert(d.connection.socket)
 		}
 	})
 }

@@ -1,13 +1,14 @@
 package admission
 
 import (
-	"crypto/tls"
 	"errors"
 	"net"
 	"os"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/proofrelay/proofrelay/internal/apiserver/eventloop"
 )
 
 // Refusing a request costs about as much as answering a small one, so refusals alone cannot keep a client that
@@ -19,7 +20,8 @@ const maxIntakeDelaySeconds = 10
 
 type pacedListener struct{ net.Listener }
 
-// NewPacedListener returns a listener whose connections obey Limits.AddressIntakeRate. Only TLS may wrap it.
+// NewPacedListener returns a listener whose connections obey Limits.AddressIntakeRate. A wrapper of such a connection
+// must have a NetConn method.
 func NewPacedListener(listener net.Listener) net.Listener { return pacedListener{listener} }
 
 func (l pacedListener) Accept() (net.Conn, error) {
@@ -63,11 +65,35 @@ func (c *pacedConnection) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-func unwrapTLS(socket net.Conn) net.Conn {
-	if encrypted, ok := socket.(*tls.Conn); ok {
-		return encrypted.NetConn()
+// NetConn serves eventloop.Unwrap.
+func (c *pacedConnection) NetConn() net.Conn { return c.Conn }
+
+// findPacedConnection returns nil if socket does not come from NewPacedListener.
+func findPacedConnection(socket net.Conn) *pacedConnection {
+	switch typed := socket.(type) {
+	case *pacedConnection:
+		return typed
+	case interface{ NetConn() net.Conn }:
+		return findPacedConnection(typed.NetConn())
+	default:
+		return nil
 	}
-	return socket
+}
+
+// recordRequest notes that the headers of a request on socket have been read.
+func recordRequest(socket net.Conn) {
+	if paced := findPacedConnection(socket); paced != nil {
+		paced.hasRequest.Store(true)
+	}
+}
+
+// closeWithoutAlert omits the close_notify alert of TLS, which would cost a write that can block.
+func closeWithoutAlert(socket net.Conn) {
+	if paced := findPacedConnection(socket); paced != nil {
+		_ = paced.Close()
+	} else {
+		_ = eventloop.Unwrap(socket).Close()
+	}
 }
 
 // chargeIntake exempts a proxy's connection, whose next request may be another client's.
@@ -92,11 +118,11 @@ func (r *requestState) pauseAfterRefusal() {
 
 // delayNextRead reports false if the socket does not come from NewPacedListener.
 func (c *connection) delayNextRead(delay time.Duration) bool {
-	paced, isPaced := unwrapTLS(c.socket).(*pacedConnection)
-	if isPaced {
+	paced := findPacedConnection(c.socket)
+	if paced != nil {
 		paced.resumeTime.Store(new(time.Now().Add(delay)))
 	}
-	return isPaced
+	return paced != nil
 }
 
 // pauseIntake delays the next read of paused.

@@ -123,9 +123,7 @@ func (l *sheddingListener) enqueueConnection(socket net.Conn) {
 
 // resetConnection closes socket with one packet, and leaves no state in the kernel.
 func resetConnection(socket net.Conn) {
-	if tcp, ok := socket.(*net.TCPConn); ok {
-		_ = tcp.SetLinger(0)
-	}
+	discardOnClose(socket)
 	_ = socket.Close()
 }
 

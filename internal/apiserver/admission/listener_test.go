@@ -84,7 +84,7 @@ func TestConnectionFloodEvictsNoPinnedConnection(t *testing.T) {
 		var pinned []*fakeSocket
 		for range 1000 {
 			socket := &fakeSocket{address: netip.IPv6Loopback()}
-			if controller.PinConnection(controller.registerConnection(t.Context(), socket)) {
+			if controller.PinConnection(controller.RegisterConnection(t.Context(), socket)) {
 				pinned = append(pinned, socket)
 			}
 		}

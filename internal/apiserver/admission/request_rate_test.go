@@ -18,7 +18,7 @@ type rateClient struct{ *requestState }
 
 func connectRateClient(t *testing.T, controller *Controller) rateClient {
 	address := netip.MustParseAddr("192.0.2.1")
-	ctx := controller.registerConnection(t.Context(), &fakeSocket{address: address})
+	ctx := controller.RegisterConnection(t.Context(), &fakeSocket{address: address})
 	return rateClient{&requestState{controller: controller, connection: getConnection(ctx), quota: controller.getQuota(address)}}
 }
 

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/internal/telemetry"
 )
 
 func TestBlockedWriteResumesBeforeThePeerHasReadMegabytes(t *testing.T) {
@@ -18,7 +20,7 @@ func TestBlockedWriteResumesBeforeThePeerHasReadMegabytes(t *testing.T) {
 	require.NoError(t, err)
 	defer reader.Close()
 	require.NoError(t, reader.(*net.TCPConn).SetReadBuffer(progressBytes))
-	writer, err := NewPacedListener(source).Accept()
+	writer, err := NewPacedListener(telemetry.NewTraffic(nil, "api").WrapListener(source)).Accept()
 	require.NoError(t, err)
 	defer writer.Close()
 	writeWithin := func(timeout time.Duration, byteCount int) (int, error) {

@@ -2,10 +2,11 @@ package walletsocket
 
 import (
 	"bufio"
-	"context"
 	"errors"
 	"fmt"
 	"io"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/gobwas/ws"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
 	"github.com/proofrelay/proofrelay/internal/apiserver/caller"
+	"github.com/proofrelay/proofrelay/internal/apiserver/eventloop"
 	"github.com/proofrelay/proofrelay/internal/apiserver/wsclose"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -26,76 +28,119 @@ const (
 	readBufferBytes = 512
 	// maxUnwrittenBytes stops the reading of requests from a client that does not read the responses.
 	maxUnwrittenBytes = 16 << 10
-	idleTimeout       = 5 * time.Minute
 	// drainTimeout and maxDrainedBytes bound the input that is discarded after the gateway has failed a socket.
 	drainTimeout    = 500 * time.Millisecond
 	maxDrainedBytes = 1 << 20
 )
 
-// serveRequests returns when the client has left or broken the protocol.
-func (s *socket) serveRequests() {
-	defer s.recoverPanic()
-	defer s.outbox.closeConnection()
-	defer context.AfterFunc(s.ctx, s.outbox.closeConnection)()
-	defer s.cancelAllWatches() // Also after a panic.
-	err := s.readRequests()
-	s.cancelAllWatches()
-	body, needsFrame := wsclose.BuildFrameBody(err)
-	if needsFrame {
-		s.outbox.sendFrame(ws.OpClose, nil, body)
+var readBuffers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, readBufferBytes) }}
+
+// connection reads the frames of a socket.
+type connection struct {
+	*socket
+	// silentSweepCount is the number of sweeps of the connectionSet since the latest message or control frame.
+	silentSweepCount atomic.Int32
+}
+
+// serveInput handles messages until the socket ends or, in an event loop, until none has arrived. It then parks the
+// connection, and the loop calls it again.
+func (c *connection) serveInput() {
+	defer c.recoverPanic()
+	isParked := false
+	defer func() {
+		if !isParked { // Also after a panic.
+			c.connections.removeConnection(c)
+			c.outbox.closeConnection()
+			c.cancelAllWatches()
+		}
+	}()
+	err := c.readFrames()
+	if isParked = err == nil; isParked {
+		c.outbox.polled.Park(c.serveInput)
+		return
 	}
-	s.outbox.waitForQueue(0)
+	c.cancelAllWatches()
+	body, needsFrame := wsclose.BuildFrameBody(wsclose.DescribeSizeLimit(err, maxMessageBytes))
+	if needsFrame {
+		c.outbox.sendFrame(ws.OpClose, nil, body)
+	}
+	c.outbox.waitForQueue(0)
 	if _, hasClosed := errors.AsType[*wsclose.ClosedError](err); needsFrame && !hasClosed {
 		// Closing with unread input would reset the connection, which can discard the Close frame at the client.
-		_ = s.outbox.connection.SetReadDeadline(time.Now().Add(drainTimeout))
-		_, _ = io.CopyN(io.Discard, s.outbox.connection, maxDrainedBytes)
+		_ = c.outbox.connection.SetReadDeadline(time.Now().Add(drainTimeout))
+		_, _ = io.CopyN(io.Discard, c.outbox.connection, maxDrainedBytes)
 	}
 }
 
-// readRequests starts each request, and returns the error that ends the socket.
-func (s *socket) readRequests() error {
-	reader := &wsutil.Reader{
-		Source:         bufio.NewReaderSize(s.outbox.connection, readBufferBytes),
+// readFrames returns the error that ends the socket, or nil if the connection can be parked.
+func (c *connection) readFrames() error {
+	input := readBuffers.Get().(*bufio.Reader)
+	defer readBuffers.Put(input)
+	defer input.Reset(nil)
+	input.Reset(c.outbox.connection)
+	var reader *wsutil.Reader
+	for {
+		c.outbox.waitForQueue(maxUnwrittenBytes)
+		if hasInput, err := c.checkInput(input); !hasInput {
+			return err
+		}
+		if reader == nil {
+			reader = c.newFrameReader(input)
+		}
+		if err := c.readFrame(reader); err != nil {
+			return err
+		}
+		c.silentSweepCount.Store(0)
+	}
+}
+
+// checkInput reports true outside an event loop, where the reader has to block.
+func (c *connection) checkInput(input *bufio.Reader) (hasInput bool, err error) {
+	polled := c.outbox.polled
+	if polled == nil || input.Buffered() > 0 {
+		return true, nil
+	}
+	polled.SetNonblocking(true)
+	defer polled.SetNonblocking(false)
+	if _, err = input.Peek(1); errors.Is(err, eventloop.ErrWouldBlock) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+func (c *connection) newFrameReader(input io.Reader) *wsutil.Reader {
+	return &wsutil.Reader{
+		Source:         input,
 		State:          ws.StateServerSide,
 		CheckUTF8:      true,
 		MaxMessageSize: maxMessageBytes,
-		OnIntermediate: s.answerControlFrame,
+		OnIntermediate: c.answerControlFrame,
 		// MaxMessageSize does not bound the number of empty fragments.
-		OnContinuation: func(ws.Header, io.Reader) error { return admission.AdmitMessage(s.ctx) },
-	}
-	for {
-		s.outbox.waitForQueue(maxUnwrittenBytes)
-		_ = s.outbox.connection.SetReadDeadline(time.Now().Add(idleTimeout))
-		encoded, err := s.readMessage(reader)
-		if err != nil {
-			return wsclose.DescribeSizeLimit(err, maxMessageBytes)
-		}
-		if err := s.handleMessage(encoded); err != nil {
-			return err
-		}
+		OnContinuation: func(ws.Header, io.Reader) error { return admission.AdmitMessage(c.ctx) },
 	}
 }
 
-func (s *socket) readMessage(reader *wsutil.Reader) ([]byte, error) {
-	for {
-		header, err := reader.NextFrame()
-		if err != nil {
-			return nil, err
-		}
-		if !header.OpCode.IsControl() {
-			return s.readPayload(header, reader)
-		}
-		if err := s.answerControlFrame(header, reader); err != nil {
-			return nil, err
-		}
+// readFrame handles one control frame, or one message with all of its fragments.
+func (c *connection) readFrame(reader *wsutil.Reader) error {
+	header, err := reader.NextFrame()
+	if err != nil {
+		return err
 	}
+	if header.OpCode.IsControl() {
+		return c.answerControlFrame(header, reader)
+	}
+	encoded, err := c.readPayload(header, reader)
+	if err != nil {
+		return err
+	}
+	return c.handleMessage(encoded)
 }
 
 // readPayload reads the message that header begins. An eviction from the budget fails the read.
-func (s *socket) readPayload(header ws.Header, reader io.Reader) ([]byte, error) {
+func (c *connection) readPayload(header ws.Header, reader io.Reader) ([]byte, error) {
 	if !header.Fin || header.Length > maxUnchargedBytes {
-		abortRead := func() { _ = s.outbox.connection.SetReadDeadline(time.Unix(1, 0)) }
-		lease := s.messageBudget.NewLease(caller.FromContext(s.ctx).Address, 0, abortRead)
+		abortRead := func() { _ = c.outbox.connection.SetReadDeadline(time.Unix(1, 0)) }
+		lease := c.messageBudget.NewLease(caller.FromContext(c.ctx).Address, 0, abortRead)
 		defer lease.Release()
 		if !lease.ReserveBytes(maxMessageBytes) {
 			return nil, fmt.Errorf("partial messages occupy the budget of %d bytes", messageBudgetBytes)
@@ -106,14 +151,14 @@ func (s *socket) readPayload(header ws.Header, reader io.Reader) ([]byte, error)
 }
 
 // answerControlFrame fails after a close frame, and if control frames exceed the request rate.
-func (s *socket) answerControlFrame(header ws.Header, reader io.Reader) error {
+func (c *connection) answerControlFrame(header ws.Header, reader io.Reader) error {
 	payload, err := wsclose.ReadControlPayload(header, reader)
 	if err != nil {
 		return err
 	}
 	if header.OpCode == ws.OpPing {
-		s.outbox.waitForQueue(maxUnwrittenBytes)
-		s.outbox.sendFrame(ws.OpPong, nil, payload)
+		c.outbox.waitForQueue(maxUnwrittenBytes)
+		c.outbox.sendFrame(ws.OpPong, nil, payload)
 	}
-	return admission.AdmitMessage(s.ctx)
+	return admission.AdmitMessage(c.ctx)
 }

@@ -1,7 +1,8 @@
 // Package walletsocket serves the WebSocket that wallet.proto describes.
 //
-// A socket has one goroutine, which reads. A waiting watch has none, and a writer exists only while there is
-// something to send, so a push costs one system call and a slow client delays no other.
+// An idle socket has no goroutine and no buffer of its own: it is parked in the event loop (package eventloop), and a
+// worker reads when input arrives. A waiting watch has no goroutine either. A push costs one system call, and a slow
+// client delays no other. A socket outside the loop, as on other platforms than Linux, keeps one goroutine, which reads.
 package walletsocket
 
 import (
@@ -23,8 +24,11 @@ import (
 	"github.com/proofrelay/proofrelay/internal/gateway/service"
 )
 
-// Pattern is the route of a Handler.
-const Pattern = "GET /v1/wallet"
+// Path and Pattern are the route of a Handler.
+const (
+	Path    = "/v1/wallet"
+	Pattern = "GET " + Path
+)
 
 const (
 	// maxBackgroundRequests bounds the requests of all sockets that wait for a validator on goroutines of their own.
@@ -51,16 +55,20 @@ type Handler struct {
 	lifetime           context.Context
 	backgroundRequests *semaphore.Weighted
 	messageBudget      *membudget.Budget
+	connections        connectionSet
 }
 
 // NewHandler returns a Handler whose sockets are closed when lifetime ends.
 func NewHandler(lifetime context.Context, options Options) *Handler {
-	return &Handler{
+	h := &Handler{
 		Options:            options,
 		lifetime:           lifetime,
 		backgroundRequests: semaphore.NewWeighted(maxBackgroundRequests),
 		messageBudget:      options.Server.Admission.NewBudget(admission.Class{MemoryBytes: messageBudgetBytes}),
+		connections:        connectionSet{open: map[*connection]struct{}{}},
 	}
+	go h.connections.runSweeps(lifetime)
+	return h
 }
 
 // ServeHTTP returns once the socket is open.
@@ -92,28 +100,32 @@ func (h *Handler) admitWallet(request *http.Request) error {
 }
 
 func (h *Handler) openSocket(writer http.ResponseWriter, request *http.Request, query url.Values) {
-	connection, buffers, err := http.NewResponseController(writer).Hijack()
+	stream, buffers, err := http.NewResponseController(writer).Hijack()
 	if err != nil {
 		return
 	}
 	ctx := admission.DetachContext(request.Context(), h.lifetime)
 	closeConnection := func() { h.Server.Admission.CloseHijacked(ctx) }
-	s := newSocket(ctx, h, newOutbox(connection, closeConnection), query)
+	s := newSocket(ctx, h, newOutbox(stream, closeConnection), query)
 
 	// The response to the upgrade and the first tips share one write.
 	buffers.Writer.Reset(s.outbox)
-	_, _, _, err = ws.UpgradeHTTP(request, hijackedWriter{ResponseWriter: writer, connection: connection, buffers: buffers})
+	_, _, _, err = ws.UpgradeHTTP(request, hijackedWriter{ResponseWriter: writer, connection: stream, buffers: buffers})
 	if err == nil {
 		s.answerQuery(query)
 	}
 	s.outbox.writeQueued()
+	c := &connection{socket: s}
+	switch {
 	// RFC 6455 forbids a client to send before it has that response.
-	if err != nil || buffers.Reader.Buffered() > 0 {
+	case err != nil || buffers.Reader.Buffered() > 0 || !h.connections.addConnection(c):
 		closeConnection()
-		return
+	case s.outbox.polled != nil:
+		s.outbox.polled.Park(c.serveInput)
+	default:
+		// A waiting wallet then keeps neither the stack of its TLS handshake nor the buffers of net/http.
+		go c.serveInput()
 	}
-	// A waiting wallet then keeps neither the stack of its TLS handshake nor the buffers of net/http.
-	go s.serveRequests()
 }
 
 // hijackedWriter gives the WebSocket library a connection that is already hijacked.

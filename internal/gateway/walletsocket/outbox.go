@@ -3,11 +3,13 @@ package walletsocket
 import (
 	"bytes"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/gobwas/ws"
 
+	"github.com/proofrelay/proofrelay/internal/apiserver/eventloop"
 	"github.com/proofrelay/proofrelay/internal/gateway/capacity"
 )
 
@@ -17,14 +19,21 @@ const (
 	writeTimeoutBytes = 256 << 10
 	// maxPooledBytes keeps the buffer of one large burst from staying in use for small messages.
 	maxPooledBytes = 64 << 10
+	// A sender makes at most maxInlineWrites for one socket within burstInterval. A goroutine then takes over, which
+	// joins the frames of a client with many watches.
+	maxInlineWrites = 4
+	burstInterval   = time.Millisecond
 )
 
 var bufferPool = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
-// outbox queues a socket's output, so that sending never blocks. Its memory is bounded by its users: the reader
-// calls waitForQueue before each request, and a watch keeps its lease until its last message is written.
+// outbox is a socket's output. Sending never blocks: on a connection of an event loop the sender itself writes, and a
+// writer goroutine exists only while the client is slow, or in a burst. The outbox's memory is bounded by its users:
+// the reader calls waitForQueue before each request, and a watch keeps its lease until its last message is written.
 type outbox struct {
-	connection      net.Conn
+	connection net.Conn
+	// polled is below connection, or nil if that is not in an event loop.
+	polled          eventloop.Conn
 	closeConnection func()
 
 	mutex sync.Mutex
@@ -35,6 +44,8 @@ type outbox struct {
 	leases []*capacity.Lease
 	// unwrittenBytes includes the write in progress.
 	unwrittenBytes int
+	burstStart     time.Time
+	burstLength    int
 	hasWriter      bool
 	// isClosed is set once a Close frame is queued. RFC 6455 allows no message after it.
 	isClosed bool
@@ -42,7 +53,7 @@ type outbox struct {
 
 // newOutbox returns an outbox that only queues until the caller runs writeQueued.
 func newOutbox(connection net.Conn, closeConnection func()) *outbox {
-	o := &outbox{connection: connection, closeConnection: closeConnection, hasWriter: true}
+	o := &outbox{connection: connection, polled: eventloop.FindConn(connection), closeConnection: closeConnection, hasWriter: true}
 	o.written.L = &o.mutex
 	return o
 }
@@ -56,13 +67,21 @@ func (o *outbox) Write(data []byte) (int, error) {
 // sendFrame sends the concatenation of parts as one frame, or drops it after a Close frame. It never blocks, and retains
 // no part. It releases lease, which may be nil, once the frame is written.
 func (o *outbox) sendFrame(opCode ws.OpCode, lease *capacity.Lease, parts ...[]byte) {
+	header := ws.Header{Fin: true, OpCode: opCode}
+	for _, part := range parts {
+		header.Length += int64(len(part))
+	}
 	o.appendOutput(func(queued *bytes.Buffer) {
-		if !o.isClosed {
-			_ = ws.WriteFrame(queued, ws.NewFrame(opCode, true, bytes.Join(parts, nil))) // A bytes.Buffer does not fail.
-			o.isClosed = opCode == ws.OpClose
-		}
 		if lease != nil {
 			o.leases = append(o.leases, lease)
+		}
+		if o.isClosed {
+			return
+		}
+		o.isClosed = opCode == ws.OpClose
+		_ = ws.WriteHeader(queued, header) // A bytes.Buffer does not fail.
+		for _, part := range parts {
+			queued.Write(part)
 		}
 	})
 }
@@ -76,10 +95,56 @@ func (o *outbox) appendOutput(write func(queued *bytes.Buffer)) {
 	previousLength := o.queued.Len()
 	write(o.queued)
 	o.unwrittenBytes += o.queued.Len() - previousLength
-	if !o.hasWriter {
-		o.hasWriter = true
-		go o.writeQueued()
+	if o.hasWriter {
+		return
 	}
+	o.hasWriter = true
+	if o.polled == nil || o.queued.Len() > eventloop.MaxWriteBytes || o.recordBurstWrite() > maxInlineWrites {
+		go o.writeQueued()
+		return
+	}
+	// The connection is flushed whenever there is no writer, so this write is within eventloop.MaxWriteBytes.
+	if _, err := o.connection.Write(o.queued.Bytes()); err != nil || !o.polled.IsFlushed() {
+		o.queued.Reset() // The writer only waits for the flush, or finds the failure.
+		go o.writeQueued()
+		return
+	}
+	o.hasWriter = false
+	o.finishWrite(o.takeQueued())
+}
+
+func (o *outbox) recordBurstWrite() (burstLength int) {
+	if now := time.Now(); now.Sub(o.burstStart) > burstInterval {
+		o.burstStart = now
+		o.burstLength = 0
+	}
+	o.burstLength++
+	return o.burstLength
+}
+
+// pendingWrite is the output that one write takes from the queue.
+type pendingWrite struct {
+	buffer    *bytes.Buffer
+	leases    []*capacity.Lease
+	byteCount int
+}
+
+// takeQueued needs the mutex, and no other pendingWrite may exist.
+func (o *outbox) takeQueued() pendingWrite {
+	taken := pendingWrite{buffer: o.queued, leases: o.leases, byteCount: o.unwrittenBytes}
+	o.queued = nil
+	o.leases = nil
+	return taken
+}
+
+// finishWrite needs the mutex.
+func (o *outbox) finishWrite(finished pendingWrite) {
+	recycleBuffer(finished.buffer)
+	for _, lease := range finished.leases {
+		lease.Release()
+	}
+	o.unwrittenBytes -= finished.byteCount
+	o.written.Signal()
 }
 
 // writeQueued writes until nothing is queued. After a failure, which closes the connection, each write fails at once.
@@ -87,29 +152,32 @@ func (o *outbox) writeQueued() {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	for o.queued != nil {
-		buffer := o.queued
-		leases := o.leases
-		byteCount := buffer.Len()
-		o.queued = nil
-		o.leases = nil
+		taken := o.takeQueued()
 		o.mutex.Unlock()
-		o.writeBuffer(buffer)
-		for _, lease := range leases {
-			lease.Release()
+		if o.writeAndFlush(taken.buffer.Bytes()) != nil {
+			o.closeConnection()
 		}
 		o.mutex.Lock()
-		o.unwrittenBytes -= byteCount
-		o.written.Signal()
+		o.finishWrite(taken)
 	}
 	o.hasWriter = false
 }
 
-func (o *outbox) writeBuffer(buffer *bytes.Buffer) {
-	_ = o.connection.SetWriteDeadline(time.Now().Add(writeTimeout * time.Duration(1+buffer.Len()/writeTimeoutBytes)))
-	if _, err := o.connection.Write(buffer.Bytes()); err != nil {
-		o.closeConnection()
+func (o *outbox) writeAndFlush(data []byte) error {
+	_ = o.connection.SetWriteDeadline(time.Now().Add(writeTimeout * time.Duration(1+len(data)/writeTimeoutBytes)))
+	if o.polled == nil {
+		_, err := o.connection.Write(data)
+		return err
 	}
-	recycleBuffer(buffer)
+	for chunk := range slices.Chunk(data, eventloop.MaxWriteBytes) {
+		if err := o.polled.Flush(); err != nil {
+			return err
+		}
+		if _, err := o.connection.Write(chunk); err != nil {
+			return err
+		}
+	}
+	return o.polled.Flush()
 }
 
 func recycleBuffer(buffer *bytes.Buffer) {
@@ -119,6 +187,13 @@ func recycleBuffer(buffer *bytes.Buffer) {
 	}
 }
 
+// countUnwrittenBytes returns the bytes that the kernel has not accepted yet.
+func (o *outbox) countUnwrittenBytes() int {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.unwrittenBytes
+}
+
 // waitForQueue returns once at most maxBytes are unwritten. Only one goroutine may call it.
 func (o *outbox) waitForQueue(maxBytes int) {
 	o.mutex.Lock()
@@ -126,10 +201,4 @@ func (o *outbox) waitForQueue(maxBytes int) {
 	for o.unwrittenBytes > maxBytes {
 		o.written.Wait()
 	}
-}
-
-func (o *outbox) countUnwrittenBytes() int {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	return o.unwrittenBytes
 }

@@ -1,6 +1,7 @@
 package walletsocket
 
 import (
+	"bytes"
 	"net"
 	"testing"
 	"testing/synctest"
@@ -8,6 +9,8 @@ import (
 
 	"github.com/gobwas/ws"
 	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/internal/apiserver/eventloop"
 )
 
 func TestOutboxJoinsMessagesAndClosesAClientThatDoesNotRead(t *testing.T) {
@@ -32,4 +35,34 @@ func TestOutboxJoinsMessagesAndClosesAClientThatDoesNotRead(t *testing.T) {
 		_, err = clientSide.Read(buffer)
 		require.Error(t, err)
 	})
+}
+
+func TestClientThatReadsLateGetsEveryFrameInOrder(t *testing.T) {
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	listener, err = eventloop.AdoptListener(listener)
+	require.NoError(t, err)
+	defer listener.Close()
+	clientSide, err := new(net.Dialer).DialContext(t.Context(), "tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer clientSide.Close()
+	serverSide, err := listener.Accept()
+	require.NoError(t, err)
+	o := newOutbox(serverSide, func() { _ = serverSide.Close() })
+	defer o.closeConnection()
+	o.writeQueued()
+
+	buildPayload := func(index int) []byte { return bytes.Repeat([]byte{byte(index)}, 30_000) }
+	frameCount := 0
+	for ; o.countUnwrittenBytes() < 1<<20; frameCount++ {
+		payload := buildPayload(frameCount)
+		o.sendFrame(ws.OpBinary, nil, payload[:7], payload[7:])
+		time.Sleep(burstInterval) // The sender itself then writes until the kernel's buffers are full.
+	}
+	for index := range frameCount {
+		frame, err := ws.ReadFrame(clientSide)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(buildPayload(index), frame.Payload), index)
+	}
+	o.waitForQueue(0)
 }
