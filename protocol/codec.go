@@ -28,6 +28,8 @@ func AppendBool(buffer []byte, value bool) []byte {
 type Reader struct {
 	remaining []byte
 	err       error
+	// packetDenom is the denom of the latest packet. The next one shares the string if it has the same denom.
+	packetDenom string
 }
 
 // NewReader returns a Reader over encoded.

@@ -43,7 +43,10 @@ func AppendPacket(buffer []byte, packet *Packet) []byte {
 
 // ReadPacket reads the encoding of AppendPacket.
 func (r *Reader) ReadPacket() Packet {
-	packet := Packet{Sender: r.ReadAddress("sender"), Payment: readPayment(r), TimeoutHeight: r.ReadUvarint("timeout_height")}
+	packet := Packet{Sender: r.ReadAddress("sender"), Payment: Payment{Denom: r.packetDenom}}
+	packet.readFields(r)
+	r.packetDenom = packet.Denom
+	packet.TimeoutHeight = r.ReadUvarint("timeout_height")
 	if packet.TimeoutHeight == version2Marker {
 		packet.InSharedStream = true
 		packet.TimeoutHeight = r.ReadUvarint("timeout_height")

@@ -32,10 +32,8 @@ type BatchBody struct {
 
 	// totals has the sums of the payments, by index in denoms. It is nil if a sum overflows.
 	totals []incomingPayment
-	// shardOrder has the packet indexes by the shard of their receivers. Those of shard i are from
-	// shardBounds[i] to shardBounds[i+1].
-	shardOrder  []uint16
-	shardBounds [shardCount + 1]uint16
+	// receiverOrder sorts payments by the shard of the receiver.
+	receiverOrder shardOrder
 }
 
 // incomingPayment has no pointer, so the garbage collector does not scan a pool of bodies.
@@ -66,7 +64,7 @@ func (p *Parameters) PrepareBatchBody(encoded []byte) (*BatchBody, error) {
 	}
 	body.Reference = protocol.NewBodyReference(encoded)
 	body.sumPayments()
-	body.orderByShard()
+	body.receiverOrder = newShardOrder(len(body.payments), func(index int) *protocol.Address { return &body.payments[index].receiver })
 	return body, nil
 }
 

@@ -31,26 +31,6 @@ func (b *BatchBody) sumPayments() {
 	b.totals = totals
 }
 
-func (b *BatchBody) orderByShard() {
-	for index := range b.payments {
-		b.shardBounds[getShardIndex(&b.payments[index].receiver)+1]++
-	}
-	for shardIndex := range shardCount {
-		b.shardBounds[shardIndex+1] += b.shardBounds[shardIndex]
-	}
-	nextPositions := b.shardBounds
-	b.shardOrder = make([]uint16, len(b.payments))
-	for index := range b.payments {
-		position := &nextPositions[getShardIndex(&b.payments[index].receiver)]
-		b.shardOrder[*position] = uint16(index)
-		*position++
-	}
-}
-
-func (b *BatchBody) listShardPackets(shardIndex int) []uint16 {
-	return b.shardOrder[b.shardBounds[shardIndex]:b.shardBounds[shardIndex+1]]
-}
-
 func (d *queuedDelivery) buildPayout(payment *incomingPayment) payout {
 	key := bank.Key{Address: payment.receiver, Denom: d.denoms[payment.denomOffset]}
 	return payout{key: key, amount: &payment.amount, fee: &payment.fee}
@@ -73,7 +53,7 @@ func (d *queuedDelivery) appendPayouts(payouts []payout) []payout {
 }
 
 func (d *queuedDelivery) creditShard(balances *bank.Editor, shardIndex int) {
-	for _, index := range d.body.listShardPackets(shardIndex) {
+	for _, index := range d.body.receiverOrder.listIndexes(shardIndex) {
 		if d.credited.IsSet(int(index)) {
 			credited := d.buildPayout(&d.body.payments[index])
 			balances.Credit(credited.key, *credited.amount)
@@ -83,7 +63,5 @@ func (d *queuedDelivery) creditShard(balances *bank.Editor, shardIndex int) {
 
 func (e *execution) queueDelivery(delivery queuedDelivery) {
 	e.deliveries = append(e.deliveries, delivery)
-	for shardIndex := range e.shards {
-		e.shards[shardIndex].deliveredCount += len(delivery.body.listShardPackets(shardIndex))
-	}
+	e.countQueuedPackets(&delivery.body.receiverOrder)
 }

@@ -12,15 +12,15 @@ import (
 type eventLog struct {
 	version protocol.Version
 
-	relays             []protocol.Event
-	inclusions         []*protocol.TransactionsIncluded
-	sends              []*protocol.SendsExecuted
-	channelChanges     []protocol.ChannelChange
-	feePayments        []protocol.FeePayment
-	listings           []protocol.Event
-	payments           []*protocol.PaymentsRecorded
-	settlementPayments []protocol.SettlementPayment
-	verifiedRoots      []protocol.VerifiedRoot
+	relays         []protocol.Event
+	inclusions     []*protocol.TransactionsIncluded
+	sends          []*protocol.SendsExecuted
+	channelChanges []protocol.ChannelChange
+	feePayments    []protocol.FeePayment
+	listings       []protocol.Event
+	payments       []*protocol.PaymentsRecorded
+	settlements    settlementLog
+	verifiedRoots  []protocol.VerifiedRoot
 
 	batchEvents map[*channel.Batch]protocol.Event
 	hashed      map[protocol.Event]hashedEvent
@@ -99,8 +99,8 @@ func appendEvents[E protocol.Event](events []protocol.Event, added []E) []protoc
 	return events
 }
 
-// listEvents returns all events but the summary, in block order.
-func (l *eventLog) listEvents(batches []*channel.Batch) []protocol.Event {
+// hashAllEvents returns all events but the summary, in block order.
+func (l *eventLog) hashAllEvents(batches []*channel.Batch) []hashedEvent {
 	events := l.appendBatchEvents(appendEvents(appendEvents(l.relays, l.inclusions), l.sends), batches)
 	for changes := range slices.Chunk(l.channelChanges, protocol.MaxEventEntries) {
 		events = append(events, &protocol.ChannelsChanged{Changes: changes})
@@ -109,17 +109,23 @@ func (l *eventLog) listEvents(batches []*channel.Batch) []protocol.Event {
 		events = append(events, &protocol.ValidatorFeesPaid{Payments: payments})
 	}
 	events = appendEvents(append(events, l.listings...), l.payments)
-	for payments := range slices.Chunk(l.settlementPayments, protocol.MaxEventEntries) {
-		events = append(events, &protocol.SettlementsPaid{Payments: payments})
-	}
+	hashed := l.hashEvents(events)
+	settlements := make([]hashedEvent, l.settlements.countEvents())
+	parallel.ForEach(len(settlements), func(index int) {
+		event := settlementEventPool.Get().(*protocol.SettlementsPaid)
+		defer settlementEventPool.Put(event)
+		l.settlements.fillEvent(event, index)
+		settlements[index] = l.hashEvent(event)
+	})
+	hashed = append(hashed, settlements...)
 	for roots := range slices.Chunk(l.verifiedRoots, protocol.MaxEventEntries) {
-		events = append(events, &protocol.RootsVerified{Roots: roots})
+		hashed = append(hashed, l.hashEvent(&protocol.RootsVerified{Roots: roots}))
 	}
-	return events
+	return hashed
 }
 
 func (l *eventLog) hashEvents(events []protocol.Event) []hashedEvent {
-	hashed := make([]hashedEvent, len(events), len(events)+1)
+	hashed := make([]hashedEvent, len(events))
 	parallel.ForEach(len(events), func(index int) { hashed[index] = l.hashEvent(events[index]) })
 	return hashed
 }

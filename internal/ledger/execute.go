@@ -94,6 +94,7 @@ func (x *Execution) applyRelays(relays []*Relay) error {
 			return x.describeFailure(relay, err)
 		}
 	}
+	x.block.tallySettlements(relays)
 	for _, relay := range relays {
 		if err := x.block.applyRelay(relay); err != nil {
 			return x.describeFailure(relay, err)

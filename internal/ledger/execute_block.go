@@ -24,6 +24,11 @@ type execution struct {
 	replayIDs  replayset.Set
 	shards     [shardCount]shard
 	deliveries []queuedDelivery
+	refunds    []*settlementTally
+	// tallies has the result of tallySettlements.
+	tallies map[*Relay]*settlementTally
+	// isTrial means that the execution only finds out which relay messages apply, and is never finished.
+	isTrial bool
 	// payouts is the reused memory of one delivery.
 	payouts []payout
 	// unhashedOutcomes have executed transactions that replayIDs lacks.
@@ -127,7 +132,7 @@ func (e *execution) finishBlock(proposer protocol.Address, relays []*Relay) *Res
 	state := new(State)
 	var events []hashedEvent
 	state.balances = e.hashState(func() {
-		events = e.events.hashEvents(e.events.listEvents(e.channels.SealBatches(e.parameters.Outbound(), e.height)))
+		events = e.events.hashAllEvents(e.channels.SealBatches(e.parameters.Outbound(), e.height))
 	})
 	state.payments = e.commitPayments()
 	e.activateUpgrade()

@@ -1,11 +1,9 @@
 package ledger
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/proofrelay/proofrelay/internal/ledger/bank"
-	"github.com/proofrelay/proofrelay/internal/ledger/channel"
 	"github.com/proofrelay/proofrelay/internal/ledger/counterparty"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -29,7 +27,7 @@ func (e *execution) applyRelay(relay *Relay) error {
 	case deliveryLane:
 		return e.receiveBatch(relay)
 	case settlementLane:
-		return e.settleBatch(&relay.Message)
+		return e.settleBatch(relay)
 	default:
 		return e.pruneReceipts(&relay.Message)
 	}
@@ -114,114 +112,6 @@ func admitPayment(denom *protocol.DenomParameters, current *flow, payment *incom
 	}
 	current.addFlow(&current.credited, inflow)
 	return true
-}
-
-func (m *metadata) planSettlement(channels channel.View, message *protocol.RelayMessage) (channel.Settlement, error) {
-	return channels.PlanSettlement(m.parameters.Outbound(), message, m.active.Version, m.GetMaxDeclinedTimeoutHeight(message.Batch.StreamID))
-}
-
-func (e *execution) settleBatch(message *protocol.RelayMessage) error {
-	settlement, err := e.planSettlement(e.channels.View, message)
-	if err != nil {
-		return err
-	}
-	tally := e.table.tallySettlement(&settlement)
-	if !e.releasePayouts(tally.refunds, message.FeeReceiver) {
-		e.client = e.client.Freeze()
-		return nil
-	}
-	for _, refund := range tally.refunds {
-		e.queueCredit(refund.key, refund.amount)
-		e.denomStates[refund.key.Denom].flow.undoOutflow(settlement.Batch.SourceHeight, *refund.amount)
-	}
-	for _, sum := range tally.acknowledged {
-		current := &e.denomStates[sum.denom].flow
-		current.addFlow(&current.acknowledged, sum.amount)
-	}
-	for _, fee := range tally.fees {
-		subtractFrom(&e.balances.Totals(fee.denom).HeldFees, fee.amount)
-		e.creditAccount(message.FeeReceiver, fee.denom, fee.amount)
-	}
-	e.channels.ApplySettlement(settlement)
-	e.counts.AcknowledgedPackets += settlement.Acknowledged.Count()
-	e.counts.RefundedPackets += len(tally.refunds)
-	e.events.relays = append(e.events.relays, &protocol.BatchSettled{
-		Batch:        settlement.Batch.BatchHeader,
-		ProofHeight:  message.Height,
-		FeeReceiver:  message.FeeReceiver,
-		Acknowledged: settlement.Acknowledged,
-		Refunded:     settlement.Refunded,
-	})
-	if e.active.Version >= protocol.Version4 {
-		e.recordSettlementPayments(message, &tally)
-	}
-	return nil
-}
-
-func (e *execution) recordSettlementPayments(message *protocol.RelayMessage, tally *settlementTally) {
-	payments := e.events.settlementPayments
-	payments = append(payments, tally.refundPayments...)
-	slices.SortFunc(tally.fees, func(left, right denomSum) int { return cmp.Compare(left.denom, right.denom) })
-	for _, fee := range tally.fees {
-		if !fee.amount.IsZero() {
-			payments = append(payments, protocol.SettlementPayment{
-				BatchID: message.Batch.BatchID, Account: message.FeeReceiver, Denom: e.table.Denoms[fee.denom].Name, Fee: fee.amount,
-			})
-		}
-	}
-	e.events.settlementPayments = payments
-}
-
-// settlementTally is what a settlement does to tokens.
-type settlementTally struct {
-	// refunds are each of the amount and the delivery share.
-	refunds []payout
-	// refundPayments describe the refunds for the block's events.
-	refundPayments []protocol.SettlementPayment
-	// fees are the settlement shares that the message earns.
-	fees denomSums
-	// acknowledged is the outflow that became final. Without flow limits it may be missing.
-	acknowledged denomSums
-}
-
-func (t *parameterTable) tallySettlement(settlement *channel.Settlement) (tally settlementTally) {
-	batch := settlement.Batch
-	if settlement.Acknowledged.Count() == batch.PacketCount && !t.hasFlowLimits {
-		// The common case needs no packet, which makes it independent of the size of the batch.
-		for _, fee := range batch.Fees {
-			tally.fees.addAmount(t.getDenomIndex(fee.Denom), fee.Amount)
-		}
-		return tally
-	}
-	tally.refunds = make([]payout, 0, settlement.Refunded.Count())
-	tally.refundPayments = make([]protocol.SettlementPayment, 0, cap(tally.refunds))
-	amounts := make([]protocol.Amount, cap(tally.refunds))
-	var denom bank.DenomIndex
-	// This ledger locked these tokens, so the sums fit.
-	batch.ScanUnsettledPackets(func(index int, packet protocol.Packet, _ []byte) {
-		isRefunded := settlement.Refunded.IsSet(index)
-		if !isRefunded && !settlement.Acknowledged.IsSet(index) {
-			return
-		}
-		if t.Denoms[denom].Name != packet.Denom {
-			denom = t.getDenomIndex(packet.Denom)
-		}
-		tally.fees.addAmount(denom, packet.Fee)
-		outflow := packet.Amount
-		addTo(&outflow, packet.Fee)
-		if !isRefunded {
-			tally.acknowledged.addAmount(denom, outflow)
-			return
-		}
-		tally.refundPayments = append(tally.refundPayments, protocol.SettlementPayment{
-			BatchID: batch.BatchID, IsRefund: true, PacketIndex: index,
-			Account: packet.Sender, Denom: t.Denoms[denom].Name, Amount: packet.Amount, Fee: packet.Fee,
-		})
-		amount := &amounts[len(tally.refunds)]
-		*amount = outflow
-		tally.refunds = append(tally.refunds, payout{key: bank.Key{Address: packet.Sender, Denom: denom}, amount: amount})
-	})
-	return tally
 }
 
 func (e *execution) pruneReceipts(message *protocol.RelayMessage) error {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"iter"
 	"time"
 
 	"github.com/proofrelay/proofrelay/internal/ledger/bank"
@@ -51,12 +52,16 @@ func (f *flow) addFlow(count *protocol.Amount, amount protocol.Amount) {
 	}
 }
 
-// undoOutflow takes back a refunded packet of sourceHeight. One from an earlier window is not in sent.
-func (f *flow) undoOutflow(sourceHeight uint64, amount protocol.Amount) {
-	if remaining, ok := f.sent.Sub(amount); ok && sourceHeight >= f.startHeight {
-		f.sent = remaining
+// undoOutflows takes back the refunded packets of one batch of sourceHeight. Those from an earlier window are not in sent.
+func (f *flow) undoOutflows(sourceHeight uint64, amounts iter.Seq[protocol.Amount]) {
+	if sourceHeight >= f.startHeight && !f.sent.IsZero() {
+		for amount := range amounts {
+			if remaining, ok := f.sent.Sub(amount); ok {
+				f.sent = remaining
+			}
+		}
 	}
-	f.outflow = f.outflow.removePacket(sourceHeight, amount)
+	f.outflow = f.outflow.removePackets(sourceHeight, amounts)
 }
 
 func (m *metadata) checkOutflow(transaction *Transaction, denom bank.DenomIndex) error {

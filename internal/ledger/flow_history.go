@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/proofrelay/proofrelay/protocol"
@@ -85,20 +86,22 @@ func offsetEntries(entries protocol.FlowHistory, block blockFlow) protocol.FlowH
 	return entries
 }
 
-// removePacket returns the history without a refunded packet of sourceHeight, if an entry still includes it.
-func (h flowHistory) removePacket(sourceHeight uint64, amount protocol.Amount) flowHistory {
+// removePackets returns the history without the refunded packets of sourceHeight, if an entry still includes them.
+func (h flowHistory) removePackets(sourceHeight uint64, amounts iter.Seq[protocol.Amount]) flowHistory {
 	for index, entry := range h.entries {
 		if sourceHeight < entry.FirstHeight || entry.LastHeight < sourceHeight {
 			continue
 		}
-		// Any of the entry's packets may be the offset one, whose refund must not return its quota again.
-		returned, exceedsOffset := amount.Sub(entry.Offset)
-		switch {
-		case !exceedsOffset:
-			subtractFrom(&entry.Offset, amount)
-		case returned.Cmp(entry.Amount) <= 0:
-			subtractFrom(&entry.Amount, returned)
-			entry.Offset = protocol.Amount{}
+		for amount := range amounts {
+			// Any of the entry's packets may be the offset one, whose refund must not return its quota again.
+			returned, exceedsOffset := amount.Sub(entry.Offset)
+			switch {
+			case !exceedsOffset:
+				subtractFrom(&entry.Offset, amount)
+			case returned.Cmp(entry.Amount) <= 0:
+				subtractFrom(&entry.Amount, returned)
+				entry.Offset = protocol.Amount{}
+			}
 		}
 		entries := slices.Clone(h.entries)
 		entries[index] = entry

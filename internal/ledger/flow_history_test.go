@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -19,7 +20,7 @@ func TestUsedQuotaCoversEveryIntervalWhateverIsRefunded(t *testing.T) {
 		var sent, credited [windowBlocks / 2]int64
 		for height := 1; height < len(sent); height++ {
 			if refundedHeight := height - rapid.IntRange(1, 12).Draw(t, "refund age"); refundedHeight > 0 {
-				history = history.removePacket(uint64(refundedHeight), protocol.NewAmount(uint64(sent[refundedHeight])))
+				history = history.removePackets(uint64(refundedHeight), slices.Values([]protocol.Amount{protocol.NewAmount(uint64(sent[refundedHeight]))}))
 				sent[refundedHeight] = 0
 			}
 			sent[height] = rapid.Int64Range(0, 100).Draw(t, "sent")
@@ -44,5 +45,5 @@ func TestRefundOfAnOffsetPacketReturnsNoQuotaAfterTheWindowGrows(t *testing.T) {
 	history = history.applyBlock(blockFlow{height: 11, offset: amount}, limit, 48)
 	history = history.applyBlock(blockFlow{height: 12, offset: protocol.NewAmount(1)}, limit, 4800)
 	history = history.applyBlock(blockFlow{height: 20, added: amount}, limit, 4800)
-	require.Equal(t, protocol.NewAmount(994), history.removePacket(10, amount).sum)
+	require.Equal(t, protocol.NewAmount(994), history.removePackets(10, slices.Values([]protocol.Amount{amount})).sum)
 }

@@ -30,8 +30,8 @@ type credit struct {
 type shard struct {
 	credits []credit
 	charges []charge
-	// deliveredCount is the number of packets of execution.deliveries that belong to this shard.
-	deliveredCount int
+	// packetCount is the number of packets of execution.deliveries and execution.refunds that belong to this shard.
+	packetCount int
 
 	// chargedIDs detects a transaction that is repeated within the block: it has the same sender.
 	chargedIDs hashindex.Index[[idPrefixSize]byte]
@@ -49,6 +49,40 @@ type shard struct {
 
 func getShardIndex(address *protocol.Address) uint8 { return address[0] / (256 / shardCount) }
 
+// shardOrder sorts the packets of one batch by shard.
+type shardOrder struct {
+	// The indexes of shard i are from bounds[i] to bounds[i+1].
+	indexes []uint16
+	bounds  [shardCount + 1]uint16
+}
+
+func newShardOrder(packetCount int, getAddress func(index int) *protocol.Address) shardOrder {
+	order := shardOrder{indexes: make([]uint16, packetCount)}
+	for index := range packetCount {
+		order.bounds[getShardIndex(getAddress(index))+1]++
+	}
+	for shardIndex := range shardCount {
+		order.bounds[shardIndex+1] += order.bounds[shardIndex]
+	}
+	nextPositions := order.bounds
+	for index := range packetCount {
+		position := &nextPositions[getShardIndex(getAddress(index))]
+		order.indexes[*position] = uint16(index)
+		*position++
+	}
+	return order
+}
+
+func (o *shardOrder) listIndexes(shardIndex int) []uint16 {
+	return o.indexes[o.bounds[shardIndex]:o.bounds[shardIndex+1]]
+}
+
+func (e *execution) countQueuedPackets(order *shardOrder) {
+	for shardIndex := range e.shards {
+		e.shards[shardIndex].packetCount += len(order.listIndexes(shardIndex))
+	}
+}
+
 func (e *execution) queueCredit(key bank.Key, amount *protocol.Amount) {
 	shard := &e.shards[getShardIndex(&key.Address)]
 	if len(shard.credits) == cap(shard.credits) {
@@ -61,7 +95,7 @@ func (e *execution) queueCredit(key bank.Key, amount *protocol.Amount) {
 func (e *execution) runShards() {
 	var busyIndexes []int
 	for index := range e.shards {
-		if shard := &e.shards[index]; shard.deliveredCount+len(shard.credits)+len(shard.charges) > 0 {
+		if shard := &e.shards[index]; shard.packetCount+len(shard.credits)+len(shard.charges) > 0 {
 			busyIndexes = append(busyIndexes, index)
 		}
 	}
@@ -69,6 +103,9 @@ func (e *execution) runShards() {
 		shard := &e.shards[busyIndexes[index]]
 		for deliveryIndex := range e.deliveries {
 			e.deliveries[deliveryIndex].creditShard(e.balances, busyIndexes[index])
+		}
+		for _, tally := range e.refunds {
+			tally.creditShard(e.balances, busyIndexes[index])
 		}
 		for _, credit := range shard.credits {
 			e.balances.Credit(credit.key, *credit.amount)
@@ -84,9 +121,10 @@ func (e *execution) runShards() {
 		}
 		shard.credits = nil
 		shard.charges = nil
-		shard.deliveredCount = 0
+		shard.packetCount = 0
 	})
 	e.deliveries = nil
+	e.refunds = nil
 }
 
 // PrefetchSenders speeds up a loop that reads the senders' balances of count transactions, and that calls it

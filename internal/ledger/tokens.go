@@ -7,8 +7,8 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// payout is what one packet takes out of escrow or mints: amount for the balance under key, and fee, which may
-// be nil, for the relayer.
+// payout is what one packet takes out of escrow or mints: amount for the balance under key, and fee for
+// the relayer.
 type payout struct {
 	key    bank.Key
 	amount *protocol.Amount
@@ -66,7 +66,7 @@ func (e *execution) releasePayouts(payouts []payout, feeReceiver protocol.Addres
 		if !released.addAmount(payout.key.Denom, *payout.amount) {
 			return false
 		}
-		if payout.fee != nil && !fees.addAmount(payout.key.Denom, *payout.fee) {
+		if !fees.addAmount(payout.key.Denom, *payout.fee) {
 			return false
 		}
 	}
@@ -75,6 +75,17 @@ func (e *execution) releasePayouts(payouts []payout, feeReceiver protocol.Addres
 			return false
 		}
 	}
+	if !e.releaseSums(released) {
+		return false
+	}
+	for _, fee := range fees {
+		e.creditAccount(feeReceiver, fee.denom, fee.amount)
+	}
+	return true
+}
+
+// releaseSums takes all of released out of escrow or mints it, or else changes nothing and returns false.
+func (e *execution) releaseSums(released denomSums) bool {
 	for _, sum := range released {
 		if _, ok := e.planRelease(sum); !ok {
 			return false
@@ -82,9 +93,6 @@ func (e *execution) releasePayouts(payouts []payout, feeReceiver protocol.Addres
 	}
 	for _, sum := range released {
 		*e.balances.Totals(sum.denom), _ = e.planRelease(sum)
-	}
-	for _, fee := range fees {
-		e.creditAccount(feeReceiver, fee.denom, fee.amount)
 	}
 	return true
 }
