@@ -1,7 +1,13 @@
 package relayer_test
 
 import (
+	"context"
+	"errors"
+	"net/http"
 	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -47,4 +53,48 @@ func TestNewTransfersAreCreditedInTheNextSlotWhileABacklogDrains(t *testing.T) {
 			require.Greater(t, kestrel.CountCredited(), 16_000*(batchIndex+1), "the backlog fills the rest of each block")
 		}
 	})
+}
+
+// outageTransport refuses the requests to Osprey while isDown is set, and counts them.
+type outageTransport struct {
+	http.RoundTripper
+	isDown       atomic.Bool
+	refusedCount atomic.Int64
+}
+
+func (o *outageTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if o.isDown.Load() && strings.HasPrefix(request.URL.Host, "osprey") {
+		o.refusedCount.Add(1)
+		return nil, errors.Join(syscall.ECONNREFUSED, request.Body.Close())
+	}
+	return o.RoundTripper.RoundTrip(request)
+}
+
+func TestRequestsToAnUnreachableDestinationDoNotGrowWithTheBacklog(t *testing.T) {
+	countRefusals := func(channelCount int) (refusedCount int64) {
+		simulateVersion1Network(t, func(t *testing.T, network *relayertest.Network) {
+			transport := &outageTransport{RoundTripper: network}
+			network.StartRelayer(func(ctx context.Context, options relayer.Options) error {
+				options.Transport = transport
+				return relayer.Run(ctx, options)
+			})
+			network.Kestrel.SubmitOperations(slices.Repeat([]protocol.Operation{newOpenChannel(false)}, channelCount)...)
+			network.RunUntil(4 * time.Second)
+			transport.isDown.Store(true)
+			for channelID := range uint64(channelCount) {
+				network.Kestrel.SubmitTransfers(1+channelID, distantHeight)
+			}
+			network.RunUntil(14 * time.Second)
+			transport.refusedCount.Store(0)
+			network.RunUntil(34 * time.Second)
+			refusedCount = transport.refusedCount.Load()
+
+			time.Sleep(time.Second)
+			transport.isDown.Store(false)
+			network.RunUntil(36 * time.Second)
+			require.Equal(t, channelCount, network.Kestrel.CountCredited(), "in the slot 0.8 s after the outage")
+		})
+		return refusedCount
+	}
+	require.InEpsilon(t, countRefusals(1), countRefusals(2000), 0.25)
 }

@@ -26,7 +26,11 @@ func (d *dispatcher) run(ctx context.Context) {
 	defer uploads.Wait()
 	finishedChunks := make(chan *chunk)
 	for {
-		chunks, retryTime := d.queue.takeChunks(time.Now())
+		var chunks []*chunk
+		var retryTime time.Time
+		if d.reachesBothLedgers() {
+			chunks, retryTime = d.queue.takeChunks(time.Now())
+		}
 		for _, started := range chunks {
 			view, target := d.selectEndpoints(started)
 			uploads.Go(func() {
@@ -54,6 +58,12 @@ func (d *dispatcher) run(ctx context.Context) {
 	}
 }
 
+// reachesBothLedgers reports whether a chunk can be downloaded and uploaded. While it cannot, only the observer
+// retries, and its next snapshot wakes the dispatcher.
+func (d *dispatcher) reachesBothLedgers() bool {
+	return d.host.CheckReachable() == nil && d.host.Counterparty().CheckReachable() == nil
+}
+
 // selectEndpoints returns the view from which to download started, and the validator to offer it to.
 func (d *dispatcher) selectEndpoints(started *chunk) (observer.View, *upstream.Endpoint) {
 	if started.stripe == noStripe {
@@ -72,7 +82,7 @@ func (d *dispatcher) selectEndpoints(started *chunk) (observer.View, *upstream.E
 // its peers delays a message by one round.
 func (d *dispatcher) updatePlan() {
 	view, ok := d.host.GetView()
-	if !ok {
+	if !ok || !d.reachesBothLedgers() {
 		return
 	}
 	if view.Host.LightClient.GetFrozen() && (d.view.Host == nil || !d.view.Host.LightClient.GetFrozen()) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi"
 	"github.com/proofrelay/proofrelay/internal/relayer/plan"
 	"github.com/proofrelay/proofrelay/internal/relayer/transport"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -27,8 +28,8 @@ const (
 )
 
 const (
-	// recentBlockCount is how many source blocks belong to classRecent.
-	recentBlockCount = 2
+	// minRecentBlockCount is the least number of source blocks that belong to classRecent.
+	minRecentBlockCount = 2
 	// recheckSize is the size that a task counts for in classRecheck: 1,024 tasks fill a chunk.
 	recheckSize = transport.MaxChunkSize / 1024
 
@@ -92,6 +93,8 @@ type outcome struct {
 	isPooled bool
 	// isAccepted means that the pooled message is this relayer's.
 	isAccepted bool
+	// isPoolFull means that the offer was refused, because the pool has no capacity for the task.
+	isPoolFull bool
 	retryDelay time.Duration
 }
 
@@ -105,9 +108,17 @@ type taskQueue struct {
 	inFlight    map[protocol.RelayKey]bool
 	chunkCounts [classCount]int
 	round       uint64
+	// recentBlockCount is how many source blocks belong to classRecent.
+	recentBlockCount uint64
+	// backlogRetryTime pauses classBacklog after a full pool has refused one of its chunks. The pool would refuse the
+	// others too, and its next free capacity must go to the most urgent tasks.
+	backlogRetryTime time.Time
 }
 
-func newTaskQueue() *taskQueue { return &taskQueue{inFlight: make(map[protocol.RelayKey]bool)} }
+// newTaskQueue returns the queue of a host whose pools reserve capacity for recentBlockCount source blocks.
+func newTaskQueue(recentBlockCount uint64) *taskQueue {
+	return &taskQueue{inFlight: make(map[protocol.RelayKey]bool), recentBlockCount: max(recentBlockCount, minRecentBlockCount)}
+}
 
 // replaceTasks installs a plan, most urgent task first. sourceHeight is the counterparty's height.
 func (q *taskQueue) replaceTasks(tasks []plan.Task, sourceHeight uint64) {
@@ -116,7 +127,7 @@ func (q *taskQueue) replaceTasks(tasks []plan.Task, sourceHeight uint64) {
 	var addedSize int
 	for _, task := range tasks {
 		queued := q.tasksByKey[task.Key]
-		class := selectClass(task, sourceHeight)
+		class := q.selectClass(task, sourceHeight)
 		if queued == nil || queued.Progress != task.Progress {
 			queued = new(queuedTask)
 			if class == classRecent && task.Key.Kind == protocol.RelayReceiveBatch {
@@ -140,13 +151,13 @@ func (q *taskQueue) replaceTasks(tasks []plan.Task, sourceHeight uint64) {
 	q.tasksByKey = tasksByKey
 }
 
-func selectClass(task plan.Task, sourceHeight uint64) taskClass {
+func (q *taskQueue) selectClass(task plan.Task, sourceHeight uint64) taskClass {
 	switch {
 	case task.Key.Kind == protocol.RelayHeader:
 		return classRecent
 	case task.Key.Kind != protocol.RelayReceiveBatch:
 		return classSettlement
-	case task.Batch.SourceHeight+recentBlockCount > sourceHeight:
+	case task.Batch.SourceHeight+q.recentBlockCount > sourceHeight:
 		return classRecent
 	default:
 		return classBacklog
@@ -156,6 +167,7 @@ func selectClass(task plan.Task, sourceHeight uint64) taskClass {
 // startRound makes every task due for an offer, whatever the previous validator answered.
 func (q *taskQueue) startRound() {
 	q.round++
+	q.backlogRetryTime = time.Time{}
 	for _, task := range q.tasks {
 		task.isOffered = false
 		task.retryTime = task.recheckTime
@@ -177,25 +189,36 @@ func (q *taskQueue) iterateTasks(yield func(*queuedTask) bool) {
 // becomes due, which is zero if there is none. Each chunk must be passed to finishChunk.
 func (q *taskQueue) takeChunks(now time.Time) (chunks []*chunk, retryTime time.Time) {
 	var openChunks [classCount]*chunk
+	var isSaturated [classCount]bool
 	for task := range q.iterateTasks {
-		if task.isOffered || q.inFlight[task.Key] {
+		class := task.class
+		if task.isPooled {
+			class = classRecheck
+		}
+		if task.isOffered || isSaturated[class] {
 			continue
 		}
-		if task.retryTime.After(now) {
-			if retryTime.IsZero() || task.retryTime.Before(retryTime) {
-				retryTime = task.retryTime
+		dueTime := task.retryTime
+		if class == classBacklog && q.backlogRetryTime.After(dueTime) {
+			dueTime = q.backlogRetryTime
+		}
+		if dueTime.After(now) {
+			if retryTime.IsZero() || dueTime.Before(retryTime) {
+				retryTime = dueTime
 			}
 			continue
 		}
-		class := task.class
-		size := transport.EstimateSize(task.Task)
-		if task.isPooled {
-			class = classRecheck
-			size = recheckSize
+		if q.inFlight[task.Key] {
+			continue
+		}
+		size := recheckSize
+		if class != classRecheck {
+			size = transport.EstimateSize(task.Task)
 		}
 		open := openChunks[class]
 		if open == nil || open.size+size > transport.MaxChunkSize || open.stripe != task.getStripe() {
 			if q.chunkCounts[class] == classConcurrency[class] {
+				isSaturated[class] = true
 				continue
 			}
 			q.chunkCounts[class]++
@@ -217,6 +240,10 @@ func (q *taskQueue) takeChunks(now time.Time) (chunks []*chunk, retryTime time.T
 // finishChunk records the outcomes of a chunk, and returns the races for a fee that they decide.
 func (q *taskQueue) finishChunk(finished *chunk, now time.Time) (wonCount, lostCount int) {
 	q.chunkCounts[finished.class]--
+	isAdmitted := func(task plan.Task) bool { return !finished.outcomes[task.Key].isPoolFull }
+	if finished.class == classBacklog && finished.round == q.round && !slices.ContainsFunc(finished.tasks, isAdmitted) {
+		q.backlogRetryTime = now.Add(relayapi.FullPoolRetryDelay)
+	}
 	for _, task := range finished.tasks {
 		delete(q.inFlight, task.Key)
 		queued := q.tasksByKey[task.Key]

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi"
 	"github.com/proofrelay/proofrelay/internal/relayer/plan"
 	"github.com/proofrelay/proofrelay/internal/relayer/transport"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -22,7 +23,7 @@ func TestStalledBacklogIsBoundedAndBlocksNoOtherQueue(t *testing.T) {
 	for batchIndex := range uint64(5000) {
 		tasks = append(tasks, buildTask(protocol.RelayReceiveBatch, batchIndex, 1, 0))
 	}
-	queue := newTaskQueue()
+	queue := newTaskQueue(minRecentBlockCount)
 	queue.replaceTasks(tasks, sourceHeight)
 	chunks, _ := queue.takeChunks(time.Now())
 	require.Len(t, chunks, classConcurrency[classBacklog])
@@ -39,7 +40,7 @@ func TestStalledBacklogIsBoundedAndBlocksNoOtherQueue(t *testing.T) {
 }
 
 func TestTaskIsOfferedAgainAfterItsDelayANewRoundOrMoreProgress(t *testing.T) {
-	queue, now := newTaskQueue(), time.Now()
+	queue, now := newTaskQueue(minRecentBlockCount), time.Now()
 	task := buildTask(protocol.RelayTimeoutBatch, 0, 1, 1)
 	sendTask := func(expectedClass taskClass, result outcome) (retryTime time.Time) {
 		t.Helper()
@@ -72,7 +73,7 @@ func TestLargeBlockIsOfferedInStripesOldestFirstAndThenToTheOwnTarget(t *testing
 	for batchIndex := range uint64(stripeCount * stripeBatchCount) {
 		tasks = append(tasks, buildTask(protocol.RelayReceiveBatch, batchIndex, sourceHeight, 0))
 	}
-	queue := newTaskQueue()
+	queue := newTaskQueue(minRecentBlockCount)
 	queue.replaceTasks(tasks, sourceHeight)
 	now := time.Now()
 	var offered []plan.Task
@@ -94,4 +95,31 @@ func TestLargeBlockIsOfferedInStripesOldestFirstAndThenToTheOwnTarget(t *testing
 	require.Len(t, rechecks, 1)
 	require.Equal(t, noStripe, rechecks[0].stripe)
 	require.Equal(t, tasks, rechecks[0].tasks)
+}
+
+func TestFullPoolPausesOnlyTheBacklog(t *testing.T) {
+	var tasks []plan.Task
+	for batchIndex := range uint64(5000) {
+		tasks = append(tasks, buildTask(protocol.RelayReceiveBatch, batchIndex, 1, 0))
+	}
+	const recentBlockCount = 9
+	queue, now := newTaskQueue(recentBlockCount), time.Now()
+	queue.replaceTasks(tasks, sourceHeight)
+	refused, _ := queue.takeChunks(now)
+	for _, started := range refused {
+		started.outcomes = outcomes{}
+		for _, task := range started.tasks {
+			started.outcomes[task.Key] = outcome{isPoolFull: true, retryDelay: relayapi.FullPoolRetryDelay}
+		}
+		queue.finishChunk(started, now)
+	}
+	recent := buildTask(protocol.RelayReceiveBatch, 5000, sourceHeight-recentBlockCount+1, 0)
+	queue.replaceTasks(append(tasks, recent), sourceHeight)
+	chunks, retryTime := queue.takeChunks(now)
+	require.Len(t, chunks, 1)
+	require.Equal(t, []plan.Task{recent}, chunks[0].tasks)
+	require.Equal(t, now.Add(relayapi.FullPoolRetryDelay), retryTime)
+
+	chunks, _ = queue.takeChunks(retryTime)
+	require.Equal(t, refused[0].tasks, chunks[0].tasks, "the most urgent tasks go first again")
 }

@@ -15,6 +15,7 @@
 //   - Apart from one prefetch, which the endpoint may refuse, a message is downloaded only after a validator
 //     has reported it missing. It is uploaded only after its proof and its packets have been verified.
 //   - Memory is bounded by the listing size and the classes' concurrency, whatever the backlog.
+//   - While no endpoint of a ledger answers, the requests to it and the CPU time do not depend on the backlog.
 package relayer
 
 import (
@@ -96,7 +97,8 @@ func startPipeline(
 	if options.Once {
 		sender.blocked = new(blockedDeliveries)
 	}
-	dispatcher := &dispatcher{host: host, sender: sender, queue: newTaskQueue(), targets: host.Pool.NewRotation()}
+	queue := newTaskQueue(host.Counterparty().Pool.Ledger.Schedule().CountRecentBlocks(host.Pool.Ledger.Schedule()))
+	dispatcher := &dispatcher{host: host, sender: sender, queue: queue, targets: host.Pool.NewRotation()}
 	detector := newForkDetector(host, sender)
 	detector.needsExhaustiveCheck = options.Once
 	metrics.registerGauges(host, detector)

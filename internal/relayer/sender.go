@@ -8,6 +8,7 @@ import (
 	"time"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/internal/relayer/observer"
 	"github.com/proofrelay/proofrelay/internal/relayer/plan"
@@ -89,7 +90,9 @@ func (c *chunkSender) recordAnswers(results outcomes, tasks []plan.Task, answers
 		case proofrelayv1.OfferStatus_OFFER_STATUS_KNOWN:
 			results[task.Key] = outcome{isPooled: true}
 		default:
-			results[task.Key] = newRetryOutcome(answer.GetRetryAfterMs())
+			result := newRetryOutcome(answer.GetRetryAfterMs())
+			result.isPoolFull = result.retryDelay >= relayapi.FullPoolRetryDelay
+			results[task.Key] = result
 		}
 	}
 	c.metrics.offers.WithLabelValues(c.host.Ledger.ID()).Add(float64(len(tasks)))
