@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"time"
+
 	"github.com/proofrelay/proofrelay/internal/genesis"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -38,6 +40,9 @@ func NewParameters(view genesis.View) *Parameters {
 		recentBlockCount:  counterpartySchedule.CountRecentBlocks(view.Schedule),
 	}
 }
+
+// BlockInterval returns the time between this ledger's slots.
+func (p *Parameters) BlockInterval() time.Duration { return p.view.Schedule.BlockInterval }
 
 // Identity returns the identity by which this ledger's headers verify.
 func (p *Parameters) Identity() protocol.LedgerIdentity { return p.view.HostIdentity() }

@@ -10,8 +10,11 @@ import (
 type ProposalOptions struct {
 	// MaxBytes bounds the encoded items, trailer and framing included. 0 means no bound.
 	MaxBytes int64
+	// PacketBudget is the number of packets that validators can credit or refund without delaying the block. It limits
+	// only the work on a backlog, as propose_deliveries.go describes. 0 means no limit.
+	PacketBudget int
 	// OnPlan, if set, receives the block of Propose before its transactions are executed. The proposal has
-	// the same contents unless a bundle is repacked.
+	// the same contents unless a bundle is repacked or a refund freezes the light client.
 	OnPlan func(planned *Block)
 }
 
@@ -78,6 +81,7 @@ func (b *ProposalBuilder) Complete(candidates *Block) *Proposal {
 	if options := b.budget.options; options.OnPlan != nil {
 		// Transactions do not affect which relay messages apply, and a trial run only queues the credits.
 		trial := b.block.base.StartProposal(options)
+		trial.block.isTrial = true
 		trial.addRelays(candidates.Relays)
 		bundles := slices.Concat(b.bundles, b.queuedBundles, candidates.Bundles)
 		bundles = bundles[:trial.countWholeBundles(bundles)]

@@ -31,6 +31,9 @@ func newProposalBudget(options ProposalOptions, limits *BlockLimits) proposalBud
 	if options.MaxBytes <= 0 {
 		options.MaxBytes = math.MaxInt64
 	}
+	if options.PacketBudget <= 0 {
+		options.PacketBudget = math.MaxInt32
+	}
 	return proposalBudget{options: options, usage: blockUsage{limits: limits}, remainingBytes: options.MaxBytes - trailerBytes}
 }
 
@@ -52,6 +55,8 @@ func (b *proposalBudget) hasCapacity(cost itemCost) bool {
 	return b.usage.hasCapacity(cost.itemWeight) &&
 		cost.encodedBytes <= min(b.remainingBytes, b.getMaxEncodedBytes(cost.lane)-b.encodedBytes[cost.lane])
 }
+
+func (b *proposalBudget) countPackets(target lane) int { return b.usage.lanes[target].entryCount }
 
 func (b *proposalBudget) reserveCapacity(cost itemCost) {
 	b.usage.addItem(cost.itemWeight)

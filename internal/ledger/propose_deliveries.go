@@ -10,9 +10,24 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// ReservedShareDivisor makes a quarter of a full delivery lane the share of recent batches, and
-// another quarter the share of the oldest ones.
-const ReservedShareDivisor = 4
+// When the candidates exceed a relay lane or ProposalOptions.PacketBudget, the proposer chooses among them. This is
+// policy, and no validity rule (journal/catch-up-budget.md).
+//
+//   - Recent batches go first, so a backlog does not delay new traffic. The budget does not limit them.
+//   - The backlog gets the rest of the budget, and at least a quarter of it. The oldest batches have a share, so
+//     nothing starves them, and the others go by their earliest timeout.
+//   - A batch that is close to its timeout may exceed the budget, because a late block is better than a refund.
+//   - Refunds get what deliveries leave of the budget, and at least half of it.
+const (
+	// RecentShareDivisor reserves half of the delivery lane for recent batches. The lane holds three intervals at the
+	// source's limit, and one and a half are recent, so all of them fit.
+	RecentShareDivisor = 2
+	// oldestShareDivisor reserves a quarter of the lane, or half of the backlog's budget if that is less.
+	oldestShareDivisor = 4
+	// urgentBlockCount is the distance from its timeout at which a batch may exceed the budget. That many full lanes hold
+	// 15 minutes at the source's limit, which is more than can accumulate within the default timeout.
+	urgentBlockCount = 25
+)
 
 // IsRecent reports whether a batch of sourceHeight is new traffic, as opposed to backlog, when the
 // counterparty's newest known height is latestHeight.
@@ -32,25 +47,36 @@ type deliveryCandidate struct {
 	isSelected  bool
 }
 
-// selectMessages removes from messages, which are in block order, the deliveries that exceed their
-// lane. Recent batches get a reserved share, so a backlog does not delay new traffic. The oldest get
-// one, so nothing starves them. The rest of the lane goes to the earliest deadlines.
-func (b *ProposalBuilder) selectMessages(messages []*Relay) []*Relay {
-	deliveries := slices.DeleteFunc(slices.Clone(messages), func(relay *Relay) bool { return relay.getLane() != deliveryLane })
-	if b.hasCapacityForAll(deliveries) {
-		return messages
+// selectDeliveries removes from messages, which are in block order, the deliveries that the block leaves for later. It
+// also returns the packets of the others.
+func (b *ProposalBuilder) selectDeliveries(messages []*Relay) (selected []*Relay, packetCount int) {
+	deliveries := filterLane(messages, deliveryLane)
+	for _, relay := range deliveries {
+		packetCount += relay.Message.Batch.PacketCount
+	}
+	packetBudget := b.budget.options.PacketBudget
+	if packetCount <= packetBudget && b.hasCapacityForAll(deliveries) {
+		return messages, packetCount
 	}
 	candidates, candidatesByKey := b.listDeliveryCandidates(deliveries)
-	recent := slices.DeleteFunc(slices.Clone(candidates), func(candidate *deliveryCandidate) bool { return !candidate.isRecent })
 	budget := b.budget
-	selectShare(&budget, recent, ReservedShareDivisor)
-	selectShare(&budget, candidates, ReservedShareDivisor)
+	selectShare(&budget, candidates, RecentShareDivisor, func(candidate *deliveryCandidate) bool { return candidate.isRecent })
+	recentCount := budget.countPackets(deliveryLane)
+	backlogBudget := max(packetBudget-recentCount, packetBudget/4)
+	countBacklog := func() int { return budget.countPackets(deliveryLane) - recentCount }
+	selectShare(&budget, candidates, oldestShareDivisor, func(*deliveryCandidate) bool { return countBacklog() < backlogBudget/2 })
 	slices.SortStableFunc(candidates, func(left, right *deliveryCandidate) int { return cmp.Compare(left.deadline, right.deadline) })
-	selectShare(&budget, candidates, 1)
+	selectShare(&budget, candidates, 1, func(candidate *deliveryCandidate) bool {
+		return countBacklog() < backlogBudget || candidate.isRecent || candidate.deadline <= b.block.height+urgentBlockCount
+	})
 	return slices.DeleteFunc(messages, func(relay *Relay) bool {
 		candidate := candidatesByKey[relay.Key()]
 		return candidate != nil && !candidate.isSelected
-	})
+	}), budget.countPackets(deliveryLane)
+}
+
+func filterLane(relays []*Relay, target lane) []*Relay {
+	return slices.DeleteFunc(slices.Clone(relays), func(relay *Relay) bool { return relay.getLane() != target })
 }
 
 func (b *ProposalBuilder) hasCapacityForAll(relays []*Relay) bool {
@@ -104,16 +130,16 @@ func (b *BatchBody) findNextTimeout(height uint64) uint64 {
 	return next
 }
 
-// selectShare selects, in order, further candidates that fit budget, until they fill 1/divisor of
+// selectShare selects, in order, further candidates that are eligible and fit budget, until they fill 1/divisor of
 // the delivery lane.
-func selectShare(budget *proposalBudget, candidates []*deliveryCandidate, divisor int) {
+func selectShare(budget *proposalBudget, candidates []*deliveryCandidate, divisor int, isEligible func(*deliveryCandidate) bool) {
 	share := newProposalBudget(budget.options, budget.usage.limits)
 	for _, candidate := range candidates {
 		if share.hasFilledShare(deliveryLane, divisor) {
 			return
 		}
 		isInOrder := candidate.predecessor == nil || candidate.predecessor.isSelected
-		if !candidate.isSelected && isInOrder && budget.hasCapacity(candidate.cost) {
+		if !candidate.isSelected && isInOrder && isEligible(candidate) && budget.hasCapacity(candidate.cost) {
 			candidate.isSelected = true
 			budget.reserveCapacity(candidate.cost)
 			share.reserveCapacity(candidate.cost)

@@ -23,7 +23,8 @@ const (
 // backlogFixture holds batches of equal size that compete for a small delivery lane.
 type backlogFixture struct {
 	fixture
-	batchIDs []protocol.BatchID
+	batchIDs     []protocol.BatchID
+	packetBudget int
 }
 
 // sendBatches commits batchCount source blocks with one batch each.
@@ -47,7 +48,7 @@ func (f *backlogFixture) deliverBlock() (delivered []protocol.BatchID) {
 		}
 	}
 	const laneBytes = paddedEnvelopeSize * (2*laneBatchCount + 1) / 2
-	block, _ := f.Osprey.CommitProposal(candidates, ledger.ProposalOptions{MaxBytes: laneBytes * 16 / 7})
+	block, _ := f.Osprey.CommitProposal(candidates, ledger.ProposalOptions{MaxBytes: laneBytes * 16 / 7, PacketBudget: f.packetBudget})
 	for _, event := range ledgertest.DecodeEvents[*protocol.BatchReceived](f.t, block) {
 		delivered = append(delivered, event.Batch.BatchID)
 	}
@@ -69,9 +70,54 @@ func TestOldestExpiringAndRecentBatchesShareAFullLane(t *testing.T) {
 	f := &backlogFixture{fixture: newFixture(t)}
 	oldest := f.sendBatches(laneBatchCount, 0, distantTimeout)
 	expiring := f.sendBatches(laneBatchCount, 0, 2)
-	recent := f.sendBatches(recentBlockCount, 0, distantTimeout)
+	f.Kestrel.CommitEmptyBlocks(recentBlockCount)
+	recent := f.sendBatches(3, 0, distantTimeout)
 	// A quarter of the lane is slightly more than two batches, and a share is rounded up.
-	require.Equal(t, slices.Concat(oldest[:3], expiring[:2], recent[:3]), f.deliverBlock())
+	require.Equal(t, slices.Concat(oldest[:3], expiring[:2], recent), f.deliverBlock())
+}
+
+func TestRecentBatchesGetHalfOfAFullLane(t *testing.T) {
+	f := &backlogFixture{fixture: newFixture(t)}
+	oldest := f.sendBatches(laneBatchCount, 0, distantTimeout)
+	recent := f.sendBatches(recentBlockCount, 0, distantTimeout+1)
+	require.Equal(t, slices.Concat(oldest[:3], recent[:5]), f.deliverBlock())
+}
+
+func TestPacketBudgetLimitsOnlyTheBacklog(t *testing.T) {
+	f := &backlogFixture{fixture: newFixture(t), packetBudget: 4}
+	backlog := f.sendBatches(8, 0, distantTimeout)
+	f.Kestrel.CommitEmptyBlocks(recentBlockCount)
+	recent := f.sendBatches(1, 0, distantTimeout+1)
+	require.Equal(t, slices.Concat(backlog[:3], recent), f.deliverBlock())
+	recent = f.sendBatches(5, 0, distantTimeout+1)
+	require.Equal(t, slices.Concat(backlog[3:4], recent), f.deliverBlock(), "the backlog keeps a quarter")
+	require.Equal(t, backlog[4:], f.deliverBlock())
+}
+
+func TestBatchesNearTheirTimeoutExceedThePacketBudget(t *testing.T) {
+	f := &backlogFixture{fixture: newFixture(t), packetBudget: 2}
+	oldest := f.sendBatches(4, 0, distantTimeout)
+	expiring := f.sendBatches(4, 0, 20)
+	f.Kestrel.CommitEmptyBlocks(recentBlockCount)
+	require.Equal(t, slices.Concat(oldest[:1], expiring), f.deliverBlock())
+}
+
+func TestPacketBudgetRefundsTheOldestAndNewestBatchesAndLimitsNoAcknowledgement(t *testing.T) {
+	f := &backlogFixture{fixture: newFixture(t)}
+	expired := f.sendBatches(8, 0, 2)
+	credited := f.sendBatches(5, 0, distantTimeout)
+	f.Osprey.CommitEmptyBlocks(2)
+	f.Osprey.CommitRelays(f.Osprey.ListPendingRelays()...)
+	settleBlock := func() (settled []protocol.BatchID) {
+		candidates := &ledger.Block{Relays: append(f.Kestrel.ListPendingRelays(), f.Kestrel.FetchHeader(f.Osprey.Height()))}
+		block, _ := f.Kestrel.CommitProposal(candidates, ledger.ProposalOptions{PacketBudget: 4})
+		for _, event := range ledgertest.DecodeEvents[*protocol.BatchSettled](t, block) {
+			settled = append(settled, event.Batch.BatchID)
+		}
+		return settled
+	}
+	require.Equal(t, slices.Concat(expired[:3], expired[7:], credited), settleBlock())
+	require.Equal(t, expired[3:7], settleBlock())
 }
 
 func TestRecentBatchesFillALaneThatNoBacklogNeeds(t *testing.T) {

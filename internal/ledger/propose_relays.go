@@ -30,7 +30,12 @@ func (b *ProposalBuilder) addRelays(candidates []*Relay) {
 		}
 	}
 	optionalHeaders := b.addHeaders(headers)
-	for _, relay := range b.selectMessages(messages) {
+	messages, deliveredCount := b.selectDeliveries(messages)
+	messages = b.selectSettlements(messages, deliveredCount)
+	if !b.block.isTrial {
+		b.block.tallySettlements(messages)
+	}
+	for _, relay := range messages {
 		b.addMessage(relay, optionalHeaders)
 	}
 	slices.SortStableFunc(b.relays, CompareRelays)

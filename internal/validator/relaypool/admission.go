@@ -85,10 +85,14 @@ func (p *Pool) checkKey(claimed rankedKey) error {
 // sourceHeight may use the reserve.
 func (p *Pool) isFull(target section, sourceHeight uint64) bool {
 	var reserve usage
-	if target == deliverySection && p.state.Parameters().IsRecent(sourceHeight, p.getNewestHeight()) {
+	if target == deliverySection && p.isRecent(sourceHeight) {
 		reserve = p.messages.recentReserve
 	}
 	return p.messages.isFull(target, reserve)
+}
+
+func (p *Pool) isRecent(sourceHeight uint64) bool {
+	return p.state.Parameters().IsRecent(sourceHeight, p.getNewestHeight())
 }
 
 // checkEnvelope is checkKey for an uploaded message, before its body or proof is parsed. It sets

@@ -42,7 +42,28 @@ func (p *Pool) evictObsolete() {
 		pooled.rank.progress = progress
 		p.messages.moveEntry(pooled, target)
 	}
+	p.freeRecentReserve()
 	p.evictUnneededHeaders()
+}
+
+// freeRecentReserve evicts the newest of the backlog until the rest is within the limits of deliverySection. Batches
+// that aged in the reserve, while the ledger was halted, would otherwise keep new ones out of the first block after
+// the halt. An ordered batch stays, because its pooled successors depend on it.
+func (p *Pool) freeRecentReserve() {
+	if !p.messages.isFull(deliverySection, usage{}) {
+		return
+	}
+	var backlog usage
+	for _, pooled := range p.messages.listInBlockOrder() {
+		batch := &pooled.relay.Message.Batch
+		switch {
+		case pooled.section != deliverySection || p.isRecent(batch.SourceHeight):
+		case !batch.Ordered && backlog.reaches(p.messages.limits[deliverySection], usage{}):
+			p.messages.removeKey(pooled.relay.Key())
+		default:
+			backlog.addEntry(pooled, 1)
+		}
+	}
 }
 
 // checkTrust fails unless the root or the set against which relay was verified is still trusted.

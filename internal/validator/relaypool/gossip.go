@@ -87,15 +87,29 @@ func (g *gossip) announceBeforeSlots(ctx context.Context) {
 	}
 }
 
-// listUrgentKeys returns the keys of the first candidates of the next block.
+// listUrgentKeys returns the keys of the first candidates of the next block, with a backlog of deliveries last.
 func (g *gossip) listUrgentKeys() (keys []protocol.RelayKey) {
-	if latest := g.pool.options.Tip.Latest(); latest != nil {
-		candidates := g.pool.ListCandidates(latest.State)
-		for _, candidate := range candidates[:min(len(candidates), maxAnnouncedKeys)] {
+	latest := g.pool.options.Tip.Latest()
+	if latest == nil {
+		return nil
+	}
+	var backlog []protocol.RelayKey
+	newestHeight := latest.State.Client().LatestHeight()
+	for _, candidate := range g.pool.ListCandidates(latest.State) {
+		newestHeight = max(newestHeight, candidate.Message.Height) // The headers come first.
+		if isBacklog(latest.State, describeMessage(&candidate.Message, rank{}), newestHeight) {
+			backlog = append(backlog, candidate.Key())
+		} else {
 			keys = append(keys, candidate.Key())
 		}
 	}
-	return keys
+	keys = append(keys, backlog...)
+	return keys[:min(len(keys), maxAnnouncedKeys)]
+}
+
+// isBacklog reports whether described is a delivery that is not recent at the counterparty's newestHeight.
+func isBacklog(state *ledger.State, described rankedKey, newestHeight uint64) bool {
+	return described.key.Kind == protocol.RelayReceiveBatch && !state.Parameters().IsRecent(described.sourceHeight, newestHeight)
 }
 
 // announceKeys broadcasts those of keys that are pooled. A header that is not useful alone is left

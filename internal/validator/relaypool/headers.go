@@ -105,6 +105,8 @@ func (p *Pool) insertHeader(header *ledger.Relay) error {
 	if p.changesTrustedSet(header) && index < len(p.headers)-1 {
 		// The later headers were verified against the set that this one retires.
 		p.evictObsolete()
+	} else if index == len(p.headers)-1 {
+		p.freeRecentReserve()
 	}
 	return nil
 }

@@ -79,19 +79,28 @@ func (t *messageTable) setLimits(block ledger.BlockLimits) {
 		pruningSection:    {messageCount: 2 * ledger.MaxBlockPrunings, byteCount: 16 << 20},
 	}
 	t.recentReserve = usage{
-		messageCount: ledger.MaxBlockBatches / ledger.ReservedShareDivisor,
-		packetCount:  block.MaxDeliveredPackets / ledger.ReservedShareDivisor,
-		byteCount:    block.MaxDeliveryBytes / ledger.ReservedShareDivisor,
+		messageCount: ledger.MaxBlockBatches / ledger.RecentShareDivisor,
+		packetCount:  block.MaxDeliveredPackets / ledger.RecentShareDivisor,
+		byteCount:    block.MaxDeliveryBytes / ledger.RecentShareDivisor,
 	}
 }
 
 // isFull reports whether target has reached its limits plus reserve.
 func (t *messageTable) isFull(target section, reserve usage) bool {
-	used := t.usages[target]
-	limit := t.limits[target]
-	return used.messageCount >= limit.messageCount+reserve.messageCount ||
-		used.packetCount > limit.packetCount+reserve.packetCount ||
-		used.byteCount >= limit.byteCount+reserve.byteCount
+	return t.usages[target].reaches(t.limits[target], reserve)
+}
+
+func (u *usage) reaches(limit, reserve usage) bool {
+	return u.messageCount >= limit.messageCount+reserve.messageCount ||
+		u.packetCount > limit.packetCount+reserve.packetCount ||
+		u.byteCount >= limit.byteCount+reserve.byteCount
+}
+
+// addEntry adds the size of changed, multiplied by sign.
+func (u *usage) addEntry(changed *entry, sign int) {
+	u.messageCount += sign
+	u.packetCount += sign * changed.relay.Message.Batch.PacketCount
+	u.byteCount += sign * changed.relay.Size()
 }
 
 // putEntry stores added, and removes any entry with the same key.
@@ -115,10 +124,7 @@ func (t *messageTable) moveEntry(moved *entry, target section) {
 }
 
 func (t *messageTable) updateUsage(changed *entry, sign int) {
-	used := &t.usages[changed.section]
-	used.messageCount += sign
-	used.packetCount += sign * changed.relay.Message.Batch.PacketCount
-	used.byteCount += sign * changed.relay.Size()
+	t.usages[changed.section].addEntry(changed, sign)
 }
 
 // hasDeliverablePredecessor reports whether the batch before key can run in the next block.

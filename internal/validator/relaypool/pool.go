@@ -15,7 +15,8 @@
 //     message that needs it.
 //   - An offer delays the uploads of others by at most senders.MaxOfferDelay, and never prevents one.
 //   - Each section has its own capacity, so ordered batches that wait for a predecessor cannot take
-//     the memory of messages that can run. Recent batches have a reserve that a backlog cannot take.
+//     the memory of messages that can run. Recent batches have a reserve that a backlog cannot take,
+//     and peers announce and fetch them first.
 //   - A request holds the pool's lock for a fixed number of lookups, or to admit one verified message.
 //   - The pool is advisory. Block execution checks every candidate again.
 package relaypool

@@ -3,10 +3,12 @@ package relaypool
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi/senders"
+	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/internal/validator/peer"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -65,7 +67,7 @@ func (p *puller) run(ctx context.Context) {
 	slots := make(chan struct{}, maxConcurrentFetches)
 	var backlog fetchBacklog
 	for p.waitForKeys(ctx, &backlog) {
-		for len(backlog.due) > 0 {
+		for backlog.hasDueKeys() {
 			select {
 			case slots <- struct{}{}:
 			case <-ctx.Done():
@@ -76,16 +78,53 @@ func (p *puller) run(ctx context.Context) {
 				defer func() { <-slots }()
 				p.fetchWithBackoff(ctx, request, ranks)
 			})
+			if len(p.announced) > 0 {
+				break // The new keys may be more urgent.
+			}
 		}
 	}
 }
 
 // fetchBacklog holds the announced keys that are neither fetched nor discarded yet.
 type fetchBacklog struct {
-	due []rankedKey
+	// due has the keys of old deliveries in its second queue, and all others in its first.
+	due [2][]rankedKey
+	// newestHeight is the highest source height that the peer has announced.
+	newestHeight uint64
 	// deferred keys were recently requested from someone else. The first is due after retryDelay.
 	deferred   []rankedKey
 	retryDelay time.Duration
+}
+
+func (b *fetchBacklog) hasDueKeys() bool { return len(b.due[0])+len(b.due[1]) > 0 }
+
+// addDueKeys drops the keys that exceed maxQueuedKeys in their queue.
+func (b *fetchBacklog) addDueKeys(state *ledger.State, keys []rankedKey) {
+	for _, added := range keys {
+		b.newestHeight = max(b.newestHeight, added.sourceHeight)
+	}
+	for _, added := range keys {
+		queue := &b.due[0]
+		if isBacklog(state, added, b.newestHeight) {
+			queue = &b.due[1]
+		}
+		if len(*queue) < maxQueuedKeys {
+			*queue = append(*queue, added)
+		}
+	}
+}
+
+// takeDueKey removes the most urgent key, unless there is none or its fetch costs more than maxCost.
+func (b *fetchBacklog) takeDueKey(maxCost int) (next rankedKey, ok bool) {
+	queue := &b.due[0]
+	if len(*queue) == 0 {
+		queue = &b.due[1]
+	}
+	if len(*queue) == 0 || getFetchCost((*queue)[0].key.Kind) > maxCost {
+		return rankedKey{}, false
+	}
+	next, *queue = (*queue)[0], (*queue)[1:]
+	return next, true
 }
 
 // waitForKeys moves new and deferred keys to backlog.due. It returns false once ctx has ended.
@@ -101,15 +140,17 @@ func (p *puller) waitForKeys(ctx context.Context, backlog *fetchBacklog) bool {
 		return false
 	}
 	taken := p.takeAnnouncement()
-	*backlog = fetchBacklog{due: append(backlog.deferred[:min(len(backlog.deferred), maxQueuedKeys)], taken.keys...)}
+	keys := slices.Concat(backlog.deferred, taken.keys)
+	backlog.deferred = nil
 
 	// A peer that is a block ahead no longer pools the headers that this block made known to it.
 	catchUp, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
-	if _, err := p.pool.options.Tip.WaitForHeight(catchUp, taken.height); err != nil {
-		if latest := p.pool.options.Tip.Latest(); latest == nil || latest.Height+1 < taken.height {
-			backlog.due = nil // This validator is syncing, and proposes none of the next blocks.
-		}
+	_, _ = p.pool.options.Tip.WaitForHeight(catchUp, taken.height) // The tip shows the result.
+	if latest := p.pool.options.Tip.Latest(); latest == nil || latest.Height+1 < taken.height {
+		*backlog = fetchBacklog{} // This validator is syncing, and proposes none of the next blocks.
+	} else {
+		backlog.addDueKeys(latest.State, keys)
 	}
 	return true
 }
@@ -122,8 +163,11 @@ func (p *puller) planFetch(backlog *fetchBacklog) (request fetchRequest, ranks m
 	ranks = make(map[protocol.RelayKey]rank)
 	now := time.Now()
 	cost := 0
-	for ; len(backlog.due) > 0 && cost+getFetchCost(backlog.due[0].key.Kind) <= maxFetchCost; backlog.due = backlog.due[1:] {
-		next := backlog.due[0]
+	for {
+		next, ok := backlog.takeDueKey(maxFetchCost - cost)
+		if !ok {
+			break
+		}
 		next.rank = newRank(next.key.Kind, next.rank.progress, next.rank.isRequested)
 		if p.pool.checkKey(next) != nil {
 			continue

@@ -1,6 +1,8 @@
 package relaypool
 
 import (
+	"maps"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,6 +11,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi/senders"
 	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/internal/validator/peer/peertest"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // limitDeliveries gives pool capacity for one delivery, and a reserve for one more.
@@ -65,4 +68,36 @@ func TestPeerWithAFullPoolPullsARecentBatch(t *testing.T) {
 		f.requireOutcome(accepted, relay)
 		f.waitForCandidate(pools[1], relay)
 	}
+}
+
+func TestBatchThatAgesInTheReserveYieldsToARecentOne(t *testing.T) {
+	f := newFixture(t)
+	limitDeliveries(f.pool)
+	old, aging := f.sendOldAndRecentBatches()
+	f.requireOutcome(accepted, old[0])
+	f.requireOutcome(accepted, aging[0])
+
+	f.remote.CommitEmptyBlocks(9)
+	sendPackets(f.remote, 0, distantTimeout)
+	recent := f.fetchRelay(buildReceiveKey(0, 4))
+	_, err := f.pool.SubmitUpload(t.Context(), Upload{Sender: newSender(), Headers: f.buildUpload(newSender(), recent).Headers})
+	require.NoError(t, err)
+	f.requireOutcome(accepted, recent)
+	require.ElementsMatch(t, []protocol.RelayKey{old[0].Key(), recent.Key()}, slices.Collect(maps.Keys(f.pool.messages.entries)))
+}
+
+func TestPullerFetchesALaterRecentBatchBeforeTheBacklog(t *testing.T) {
+	state := newFixture(t).pool.options.Tip.Latest().State
+	describeDelivery := func(batchIndex, sourceHeight uint64) rankedKey {
+		return rankedKey{key: buildReceiveKey(0, batchIndex), sourceHeight: sourceHeight}
+	}
+	keys := []rankedKey{describeDelivery(0, 1), describeDelivery(1, 99), describeDelivery(2, 100)}
+	var backlog fetchBacklog
+	backlog.addDueKeys(state, keys[:2])
+	backlog.addDueKeys(state, keys[2:])
+	for _, expected := range []rankedKey{keys[1], keys[2], keys[0]} {
+		next, _ := backlog.takeDueKey(maxFetchCost)
+		require.Equal(t, expected, next)
+	}
+	require.False(t, backlog.hasDueKeys())
 }

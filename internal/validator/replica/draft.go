@@ -73,6 +73,7 @@ func limitTransactions(candidates []*ledger.Bundle, remainingCount int) []*ledge
 // draftSlot passes a draft from draftProposals to BuildProposal.
 type draftSlot struct {
 	options ledger.ProposalOptions
+	timer   packetTimer
 
 	// mutex is held for a whole step, so BuildProposal never gets a builder that is in use.
 	mutex   sync.Mutex
@@ -84,7 +85,9 @@ type draftSlot struct {
 // openDraft returns the draft on top of parent, which it starts if necessary. It requires s.mutex.
 func (s *draftSlot) openDraft(parent *ledger.State) *draft {
 	if s.current == nil || s.current.parent != parent {
-		s.current = &draft{parent: parent, builder: parent.StartProposal(s.options), consumed: map[protocol.Hash]bool{}}
+		options := s.options
+		options.PacketBudget = s.timer.computeBudget(parent.Parameters().BlockInterval(), parent.Limits().MaxTransactions)
+		s.current = &draft{parent: parent, builder: parent.StartProposal(options), consumed: map[protocol.Hash]bool{}}
 	}
 	return s.current
 }

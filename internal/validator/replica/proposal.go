@@ -45,11 +45,13 @@ func (r *Replica) BuildProposal(_ context.Context, proposal consensus.Proposal) 
 	}
 	candidates := r.options.Mempool.ListCandidates()
 	started := r.drafts.takeDraft(r.state, r.options.Mempool)
+	startTime := time.Now()
 	built := started.builder.Complete(&ledger.Block{
 		Proposer: proposal.Proposer,
 		Relays:   r.options.RelayPool.ListCandidates(r.state),
 		Bundles:  started.selectForSlot(candidates),
 	})
+	r.drafts.timer.recordExecution(built.Result.Counts, time.Since(startTime))
 	// No peer has these bodies, so each will ask for them as soon as it has the proposal.
 	for _, repacked := range built.RepackedBundles {
 		r.options.Bodies.AddBundle(repacked)
@@ -180,8 +182,13 @@ func (r *Replica) executeBlock(resolved *execution) error {
 	return nil
 }
 
-func (r *Replica) computeResult(parent *ledger.State, block *ledger.Block) (*ledger.Result, error) {
-	defer r.metrics.execution.ObserveSince(time.Now())
+func (r *Replica) computeResult(parent *ledger.State, block *ledger.Block) (result *ledger.Result, err error) {
+	defer func(startTime time.Time) {
+		r.metrics.execution.ObserveSince(startTime)
+		if err == nil {
+			r.drafts.timer.recordExecution(result.Counts, time.Since(startTime))
+		}
+	}(time.Now())
 	started, bundleCount := r.prefix.Load().takeExecution(parent, block)
 	if started == nil {
 		return parent.Execute(block)
