@@ -17,6 +17,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
 	"github.com/proofrelay/proofrelay/internal/apiserver/apicodec"
 	"github.com/proofrelay/proofrelay/internal/apiserver/apilimits"
+	"github.com/proofrelay/proofrelay/internal/archive"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -48,6 +49,8 @@ type LedgerRoutes struct {
 	Ledger proofrelayv1connect.LedgerServiceHandler
 	// Relay serves proofrelay.v1.RelayService.
 	Relay http.Handler
+	// Archive, unless nil, serves the files of the ledger's archive, whether or not the node is ready.
+	Archive http.Handler
 	// CheckReady returns why only GetStatus, health checks and reflection can be answered, or nil.
 	CheckReady func() error
 	// PastProofs, unless nil, answers pastProofProcedures while CheckReady fails.
@@ -106,6 +109,9 @@ func (s *Server) NewLedgerRouter(routes LedgerRoutes) http.Handler {
 		proofrelayv1connect.LedgerServiceGetBalanceProofsProcedure)
 	mountClass(classes.RelayQuery, routes.Relay, "/"+proofrelayv1connect.RelayServiceName+"/")
 	mountClass(classes.RelayUpload, routes.Relay, proofrelayv1connect.RelayServiceSubmitRelayProcedure)
+	if routes.Archive != nil {
+		router.Handle(archive.EndpointPath+"/", s.Admission.WrapHandler(classes.History, limitArchiveReads(routes.Archive)))
+	}
 	return router
 }
 

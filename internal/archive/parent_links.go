@@ -117,7 +117,7 @@ func (r *Reader) descendSegment(ctx context.Context, anchor *Anchor, heights eve
 	}
 	for !heights.IsEmpty() {
 		lastHeight := heights.Last
-		err := r.sources.try(ctx, fmt.Sprintf("height %d of ledger %s", lastHeight, r.options.Identity.LedgerID), func(source *timedSource) error {
+		err := r.proofSources.try(ctx, fmt.Sprintf("height %d of ledger %s", lastHeight, r.options.Identity.LedgerID), func(source *timedSource) error {
 			segment, err := openSegment(ctx, source, layout.Blocks, heights.Last)
 			if err == nil && segment.table.GetExtent(heights.First).IsPresent() {
 				err = segment.describeError(segment.prefetch(ctx, heights.First))

@@ -33,6 +33,9 @@ type ReaderOptions struct {
 	Identity protocol.LedgerIdentity
 	// Sources are tried in this order at first.
 	Sources []Source
+	// ProofSources, if set, replace Sources for the hashes and later headers that verify a block. They let a caller check
+	// one copy, which may be older than the anchor.
+	ProofSources []Source
 	// TrustCommit, if set, returns nil for a header that a validator set signed which the caller trusts at that height.
 	// It is asked only about blocks before the accumulator, and saves following parent hashes down to them.
 	TrustCommit func(context.Context, *lightclient.Header) error
@@ -43,10 +46,11 @@ type ReaderOptions struct {
 
 // Reader returns verified blocks of one ledger. It is safe for concurrent use, with any anchors of that ledger.
 type Reader struct {
-	options ReaderOptions
-	sources *sourceList
-	groups  *lru.Cache[groupKey, []protocol.Hash]
-	links   *parentLinks
+	options      ReaderOptions
+	sources      *sourceList
+	proofSources *sourceList
+	groups       *lru.Cache[groupKey, []protocol.Hash]
+	links        *parentLinks
 
 	sealMutex sync.Mutex
 	// sealIndex is the last index with which a block verified.
@@ -56,7 +60,11 @@ type Reader struct {
 // NewReader returns a Reader.
 func NewReader(options ReaderOptions) *Reader {
 	groups, _ := lru.New[groupKey, []protocol.Hash](cachedGroupCount) // It fails only for a size that is not positive.
-	return &Reader{options: options, sources: newSourceList(options.Sources), groups: groups, links: newParentLinks()}
+	reader := &Reader{options: options, sources: newSourceList(options.Sources), groups: groups, links: newParentLinks()}
+	if reader.proofSources = reader.sources; options.ProofSources != nil {
+		reader.proofSources = newSourceList(options.ProofSources)
+	}
+	return reader
 }
 
 // query selects what a scan reads.

@@ -204,7 +204,9 @@ func TestFaultyMirrorGivesRightAnswerOrRetryableError(t *testing.T) {
 		"omitted event":      withOmittedEvent.buildStore(t, allHeights),
 		"forged entries":     withForgedEntries.buildStore(t, allHeights),
 		"stale":              h.buildStore(t, eventlog.HeightRange{First: 1, Last: 200}),
-		"failing":            sourceFunc(func(context.Context, string, int64, int64) ([]byte, error) { return nil, errors.New("connection reset") }),
+		"failing": sourceFunc(func(context.Context, string, int64, int64) ([]byte, error) {
+			return nil, errors.New("connection reset")
+		}),
 	} {
 		t.Run(name, func(t *testing.T) {
 			blockCount, err := h.scan(t, h.newReader(mirror), allHeights)

@@ -30,7 +30,7 @@ type groupKey struct {
 
 // readGroups returns the verified groups above the leaf at leafIndex, starting with the one that has the leaf. It
 // descends from the leaf's peak and verifies each group by itself, so the groups may come from different sources.
-func (r *Reader) readGroups(ctx context.Context, sources *sourceList, tree hashTree, leafIndex uint64) ([][]protocol.Hash, error) {
+func (r *Reader) readGroups(ctx context.Context, tree hashTree, leafIndex uint64) ([][]protocol.Hash, error) {
 	rootLevel := bits.Len64(leafIndex^tree.peaks.LeafCount) - 1
 	root := tree.peaks.Peaks[bits.OnesCount64(tree.peaks.LeafCount>>rootLevel)-1]
 	if rootLevel == 0 {
@@ -44,7 +44,7 @@ func (r *Reader) readGroups(ctx context.Context, sources *sourceList, tree hashT
 		group, isCached := r.groups.Get(key)
 		if !isCached {
 			name, offset := tree.directory.LocateNode(key.level, nodeIndex&^uint64(nodeCount-1))
-			err := sources.try(ctx, "the block hashes of ledger "+r.options.Identity.LedgerID, func(source *timedSource) (err error) {
+			err := r.proofSources.try(ctx, "the block hashes of ledger "+r.options.Identity.LedgerID, func(source *timedSource) (err error) {
 				group, err = readGroup(ctx, source, name, offset, nodeCount, root)
 				return err
 			})
@@ -78,8 +78,8 @@ func readGroup(ctx context.Context, source *timedSource, name string, offset int
 var errWrongBlock = errors.New("the ledger finalized another block")
 
 // verifyLeaf returns the groups above leaf, or errWrongBlock if the tree has another one at leafIndex.
-func (r *Reader) verifyLeaf(ctx context.Context, sources *sourceList, tree hashTree, leafIndex uint64, leaf protocol.BlockLeaf) ([][]protocol.Hash, error) {
-	groups, err := r.readGroups(ctx, sources, tree, leafIndex)
+func (r *Reader) verifyLeaf(ctx context.Context, tree hashTree, leafIndex uint64, leaf protocol.BlockLeaf) ([][]protocol.Hash, error) {
+	groups, err := r.readGroups(ctx, tree, leafIndex)
 	if err == nil && groups[0][leafIndex%uint64(len(groups[0]))] != leaf.Hash() {
 		err = fmt.Errorf("%w at height %d than %s", errWrongBlock, leaf.Height, leaf.BlockHash)
 	}
@@ -100,7 +100,7 @@ func (r *Reader) locateLeaf(ctx context.Context, anchor *Anchor, leaf protocol.B
 		if located.leafIndex >= located.tree.peaks.LeafCount {
 			return located, fmt.Errorf("%w height %d yet: the verified header has height %d", ErrUnavailable, leaf.Height, anchor.Header.Height())
 		}
-		located.groups, err = r.verifyLeaf(ctx, r.sources, located.tree, located.leafIndex, leaf)
+		located.groups, err = r.verifyLeaf(ctx, located.tree, located.leafIndex, leaf)
 		return located, err
 	}
 	if anchor.Seal.LeafCount == 0 {
@@ -115,7 +115,7 @@ func (r *Reader) locateLeaf(ctx context.Context, anchor *Anchor, leaf protocol.B
 		}
 	}
 	// The seal does not bind an index's heights, so a leaf that fails may be the fault of the index.
-	err = r.sources.try(ctx, fmt.Sprintf("a seal of height %d", leaf.Height), func(source *timedSource) error {
+	err = r.proofSources.try(ctx, fmt.Sprintf("a seal of height %d", leaf.Height), func(source *timedSource) error {
 		index = new(layout.SealIndex)
 		err := readJSON(ctx, source, layout.FormatSealIndexName(anchor.Seal), index)
 		if err == nil {
@@ -140,7 +140,7 @@ func (r *Reader) locateSealedLeaf(ctx context.Context, seal protocol.HistorySeal
 	if located.leafIndex, isSealed = index.FindLeafIndex(leaf.Height); !isSealed || located.leafIndex >= seal.LeafCount {
 		return located, missingError("the seal omits the height")
 	}
-	located.groups, err = r.verifyLeaf(ctx, r.sources, located.tree, located.leafIndex, leaf)
+	located.groups, err = r.verifyLeaf(ctx, located.tree, located.leafIndex, leaf)
 	return located, err
 }
 

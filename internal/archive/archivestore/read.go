@@ -112,7 +112,9 @@ func (s *Store) ReadEventBodies(height uint64, eventIndexes []int) ([][]byte, er
 }
 
 // ReadEvents returns all events of the block at height, with their bodies.
-func (s *Store) ReadEvents(height uint64) ([]protocol.EncodedEvent, error) { return s.blocks.readEvents(height) }
+func (s *Store) ReadEvents(height uint64) ([]protocol.EncodedEvent, error) {
+	return s.blocks.readEvents(height)
+}
 
 func (s *series) readEvents(height uint64) (events []protocol.EncodedEvent, err error) {
 	err = s.readRecord(height, func(file io.ReaderAt, extent layout.Extent) error {

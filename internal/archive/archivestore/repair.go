@@ -7,12 +7,22 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math/rand/v2"
 	"slices"
+	"syscall"
+	"time"
 
 	"github.com/proofrelay/proofrelay/internal/archive"
 	"github.com/proofrelay/proofrelay/internal/archive/layout"
 	"github.com/proofrelay/proofrelay/internal/eventlog"
+	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// A scrub uses at most a hundredth of the time. At a low load it reads five years of history in a month.
+const (
+	minScrubPause    = 10 * time.Second
+	scrubPauseFactor = 100
 )
 
 // ProbeSegment reads the end of the segment that holds height, and of its commits. If a file is missing or truncated,
@@ -34,9 +44,9 @@ func (s *Store) ProbeSegment(height uint64) {
 
 // CheckSegment reads all of the segment that holds height, with its commits, and repairs its block hashes. It turns what
 // is damaged into a gap, which Append and Fill close, and returns those heights.
-func (s *Store) CheckSegment(height uint64) (damaged eventlog.Ranges, err error) {
+func (s *Store) CheckSegment(ctx context.Context, height uint64) (damaged eventlog.Ranges, err error) {
 	for _, series := range []*series{s.blocks, s.commits} {
-		removed, err := s.removeUnreadable(series, height)
+		removed, err := s.removeUnreadable(ctx, series, height)
 		if damaged = damaged.Merge(removed); err != nil {
 			return damaged, err
 		}
@@ -56,6 +66,37 @@ func (s *Store) CheckSegment(height uint64) (damaged eventlog.Ranges, err error)
 	return damaged, nil
 }
 
+// RunScrub calls CheckSegment for one old segment after another, until ctx ends or the disk fails. It calls report
+// with the heights that it has removed.
+func (s *Store) RunScrub(ctx context.Context, report func(damaged eventlog.Ranges)) error {
+	// The start is random, so that a node that restarts often still reaches every segment.
+	var height uint64
+	if stored := s.GetRanges(); len(stored) > 0 {
+		height = rand.Uint64N(stored[len(stored)-1].Last)
+	}
+	for pause := minScrubPause; poll.Sleep(ctx, pause) == nil; {
+		stored := s.GetRanges()
+		if len(stored) == 0 {
+			continue
+		}
+		remaining := stored.Intersect(eventlog.HeightRange{First: height, Last: layout.GetSegmentHeights(stored[len(stored)-1].Last).First - 1})
+		if height = 0; len(remaining) == 0 {
+			continue
+		}
+		startedAt := time.Now()
+		damaged, err := s.CheckSegment(ctx, remaining[0].First)
+		if len(damaged) > 0 {
+			report(damaged)
+		}
+		if err != nil && ctx.Err() == nil && !errors.Is(err, syscall.EMFILE) {
+			return err
+		}
+		height = layout.GetSegmentHeights(remaining[0].First).Last + 1
+		pause = max(minScrubPause, scrubPauseFactor*time.Since(startedAt))
+	}
+	return nil
+}
+
 // RemoveDamaged is CheckSegment for the segments in which a read has failed.
 func (s *Store) RemoveDamaged() (damaged eventlog.Ranges, err error) {
 	for _, series := range []*series{s.blocks, s.commits} {
@@ -63,7 +104,7 @@ func (s *Store) RemoveDamaged() (damaged eventlog.Ranges, err error) {
 		suspects := slices.Sorted(maps.Keys(series.suspects))
 		series.mutex.RUnlock()
 		for _, height := range suspects {
-			removed, err := s.removeUnreadable(series, height)
+			removed, err := s.removeUnreadable(context.Background(), series, height)
 			if damaged = damaged.Merge(removed); err != nil {
 				return damaged, err
 			}
@@ -72,7 +113,7 @@ func (s *Store) RemoveDamaged() (damaged eventlog.Ranges, err error) {
 	return damaged, nil
 }
 
-func (s *Store) removeUnreadable(series *series, height uint64) (damaged eventlog.Ranges, err error) {
+func (s *Store) removeUnreadable(ctx context.Context, series *series, height uint64) (damaged eventlog.Ranges, err error) {
 	segment := layout.GetSegmentHeights(height)
 	defer func() {
 		series.mutex.Lock()
@@ -80,6 +121,9 @@ func (s *Store) removeUnreadable(series *series, height uint64) (damaged eventlo
 		delete(series.suspects, segment.First)
 	}()
 	for height := segment.First; height <= segment.Last; height++ {
+		if ctx.Err() != nil {
+			return nil, context.Cause(ctx)
+		}
 		if _, err := series.readEvents(height); errors.Is(err, ErrDamaged) {
 			damaged = damaged.Union(eventlog.HeightRange{First: height, Last: height})
 		} else if err != nil && !errors.Is(err, ErrNotStored) {

@@ -47,7 +47,8 @@ type Store struct {
 	commits  *series
 	heads    *eventlog.BlockCache[*layout.Head]
 	// firstHeight is the height of the accumulator's first leaf, or 0 while it is unknown.
-	firstHeight atomic.Uint64
+	firstHeight   atomic.Uint64
+	dropsSegments atomic.Bool
 
 	// writeMutex serializes all changes, and guards the fields below.
 	writeMutex      sync.Mutex
@@ -164,27 +165,34 @@ func (s *Store) AppendEncoded(height uint64, header []byte, events []protocol.En
 }
 
 func (s *Store) appendBlock(height uint64, encodedHeader []byte, events []protocol.EncodedEvent, entriesHashes []protocol.Hash) error {
-	if firstHeight := s.firstHeight.Load(); firstHeight != 0 && height >= firstHeight {
+	firstHeight, storedHeader := s.firstHeight.Load(), encodedHeader
+	if firstHeight != 0 && height >= firstHeight {
 		header, err := lightclient.DecodeHeader(encodedHeader)
 		if err != nil {
 			return fmt.Errorf("archive height %d: %w", height, err)
 		}
 		s.writeMutex.Lock()
-		encodedHeader, err = s.splitHeader(firstHeight, header)
+		storedHeader, err = s.splitHeader(firstHeight, header)
 		s.writeMutex.Unlock()
 		if err != nil {
 			return err
 		}
 	}
 	if s.GetRanges().Contains(height) {
-		return nil
+		s.writeMutex.Lock()
+		defer s.writeMutex.Unlock()
+		return s.blocks.sealIfComplete(s.blocks.partials[layout.GetSegmentHeights(height).First]) // An earlier attempt may have failed.
 	}
 	// Compression does not hold the lock, so that the filling of a gap does not delay the newest block.
-	record, err := layout.EncodeRecord(height, encodedHeader, events, entriesHashes)
+	record, err := layout.EncodeRecord(height, storedHeader, events, entriesHashes)
 	if err != nil {
 		return err
 	}
 	s.writeMutex.Lock()
+	if firstHeight != s.firstHeight.Load() { // SetFirstHeight has run meanwhile, and did not see this block.
+		s.writeMutex.Unlock()
+		return s.appendBlock(height, encodedHeader, events, entriesHashes)
+	}
 	defer s.writeMutex.Unlock()
 	return s.blocks.appendRecord(height, record)
 }
@@ -222,11 +230,14 @@ func (s *Store) syncFiles() error {
 func (s *Store) encodeManifest() []byte {
 	encoded, _ := json.Marshal(layout.Manifest{ // Its fields cannot fail to encode.
 		FormatVersion: layout.FormatVersion, NetworkID: s.identity.NetworkID, LedgerID: s.identity.LedgerID,
-		AccumulatorFirstHeight: s.firstHeight.Load(),
-		Blocks:                 layout.Heights(s.blocks.getRanges()), Commits: layout.Heights(s.commits.getRanges()),
+		AccumulatorFirstHeight: s.firstHeight.Load(), DropsSegments: s.dropsSegments.Load(),
+		Blocks: layout.Heights(s.blocks.getRanges()), Commits: layout.Heights(s.commits.getRanges()),
 	})
 	return append(encoded, '\n')
 }
+
+// DeclareRetention makes the manifest say that this node drops old segments. A node with a retention calls it after Open.
+func (s *Store) DeclareRetention() { s.dropsSegments.Store(true) }
 
 // DropBelow deletes the segments that end below height. It keeps their block hashes, which later blocks' paths need.
 func (s *Store) DropBelow(height uint64) error {

@@ -28,7 +28,9 @@ const AccumulatorTree Tree = "accumulator"
 func GetSealTree(seal protocol.HistorySeal) Tree { return Tree("seals/" + seal.Root.String()) }
 
 // FormatSealIndexName returns the file that holds the SealIndex of seal.
-func FormatSealIndexName(seal protocol.HistorySeal) string { return string(GetSealTree(seal)) + "/seal.json" }
+func FormatSealIndexName(seal protocol.HistorySeal) string {
+	return string(GetSealTree(seal)) + "/seal.json"
+}
 
 // LocateNode returns the file and offset of the node at nodeIndex of level, a multiple of LevelStride.
 func (t Tree) LocateNode(level int, nodeIndex uint64) (name string, offset int64) {

@@ -21,9 +21,11 @@ type Manifest struct {
 	NetworkID     protocol.Hash `json:"network_id"`
 	LedgerID      string        `json:"ledger_id"`
 	// AccumulatorFirstHeight is the height of the accumulator's first leaf, or 0 before protocol version 4.
-	AccumulatorFirstHeight uint64  `json:"accumulator_first_height"`
-	Blocks                 Heights `json:"blocks"`
-	Commits                Heights `json:"commits"`
+	AccumulatorFirstHeight uint64 `json:"accumulator_first_height"`
+	// DropsSegments means that the node deletes old segments, so no other node may count it as their copy.
+	DropsSegments bool    `json:"drops_segments"`
+	Blocks        Heights `json:"blocks"`
+	Commits       Heights `json:"commits"`
 }
 
 // SealIndex describes the tree of a protocol.HistorySeal.
