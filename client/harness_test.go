@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -151,12 +152,14 @@ func (n *testNetwork) getStatus(reference client.Reference) *client.Status {
 
 // testValidator serves one ledger's blocks. It is also its server's mempool.
 type testValidator struct {
-	t       testing.TB
-	ledger  *ledgertest.Ledger
-	key     protocol.PrivateKey
-	address string
-	store   *store.Store
-	tip     *chain.Tip
+	// feeClass is the fee estimate.
+	feeClass atomic.Int64
+	t        testing.TB
+	ledger   *ledgertest.Ledger
+	key      protocol.PrivateKey
+	address  string
+	store    *store.Store
+	tip      *chain.Tip
 
 	mutex        sync.Mutex
 	pooled       []protocol.SignedTransaction
@@ -228,6 +231,10 @@ func (v *testValidator) Submit(_ netip.Addr, transactions [][]byte) (results []m
 
 func (v *testValidator) GetStatus(id protocol.Hash) mempool.Status {
 	return mempool.Status{IsPooled: slices.ContainsFunc(listPooled(v), func(signed protocol.SignedTransaction) bool { return signed.ID() == id })}
+}
+
+func (v *testValidator) EstimateFeeClass() protocol.FeeClass {
+	return protocol.FeeClass(v.feeClass.Load())
 }
 
 func (v *testValidator) CountTransactions() int { return len(listPooled(v)) }

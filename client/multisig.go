@@ -78,7 +78,7 @@ func (l *Ledger) BuildMultisigTransaction(
 func (l *Ledger) raiseFee(
 	parameters *protocol.LedgerParameters, operation protocol.Operation, feeCount uint64,
 ) error {
-	denom, fee := locateFee(operation)
+	denom, fee := protocol.LocateFee(operation)
 	if fee == nil {
 		return nil
 	}
@@ -91,24 +91,6 @@ func (l *Ledger) raiseFee(
 		*fee = requiredFee
 	}
 	return err
-}
-
-// locateFee returns a nil fee for an operation that pays none.
-func locateFee(operation protocol.Operation) (denom string, fee *protocol.Amount) {
-	switch operation := operation.(type) {
-	case *protocol.Transfer:
-		return operation.Denom, &operation.Fee
-	case *protocol.Send:
-		return operation.Denom, &operation.Fee
-	case *protocol.OpenChannel:
-		return operation.FeeDenom, &operation.Fee
-	case *protocol.CloseChannel:
-		return operation.FeeDenom, &operation.Fee
-	case *protocol.CancelPayment:
-		return operation.FeeDenom, &operation.Fee
-	default:
-		return "", nil
-	}
 }
 
 // SignPartial returns one member's signature of a k-of-n transaction. It needs no network.

@@ -46,7 +46,7 @@ func CheckUnusualOffline(transaction *protocol.Transaction, minimumFee protocol.
 
 func (l *Ledger) checkUnusualAt(ctx context.Context, parameters *protocol.LedgerParameters, transaction *protocol.Transaction) error {
 	var minimumFee protocol.Amount
-	denom, _ := locateFee(transaction.Operation)
+	denom, _ := protocol.LocateFee(transaction.Operation)
 	if listed := parameters.FindDenom(denom); listed != nil {
 		minimumFee = listed.MinimumFee
 	}
@@ -63,7 +63,7 @@ func (l *Ledger) checkOperation(ctx context.Context, request *PaymentRequest, op
 
 // findMistake is the rule. It calls getUnits only for the message of a refusal.
 func findMistake(transaction *protocol.Transaction, minimumFee protocol.Amount, getUnits func() DisplayUnits) error {
-	denom, fee := locateFee(transaction.Operation)
+	denom, fee := protocol.LocateFee(transaction.Operation)
 	if fee == nil {
 		return nil
 	}

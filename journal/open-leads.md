@@ -20,7 +20,6 @@ Independent testers and reviewers (models) reported these. None is known to lose
 
 | Lead | Evidence |
 |---|---|
-| A cancel or a speed-up loses to a payment that was accepted a second earlier, because block order decides. It should win once blocks are ordered by fee. | Seen 6 of 6 times |
 | The pool looks a payment ID up on disk before it verifies the signature, so unsigned submissions cause reads without a penalty. | By reading |
 | Replacements count toward the pool's capacity although only one pays. In a backlog, pooled losers with ascending fees can all become replacements. | By reading |
 | With four validators, one below its disk reserve and one Byzantine report refuse all payments. | By reading |

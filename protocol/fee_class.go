@@ -9,6 +9,9 @@ type FeeClass int
 // MaxFeeClass has every fee from 512 times the lowest one.
 const MaxFeeClass FeeClass = 9
 
+// ConvertFeeClass returns the class that an API message encodes as value, which may be out of range.
+func ConvertFeeClass(value uint32) FeeClass { return FeeClass(min(value, uint32(MaxFeeClass))) }
+
 // ClassifyFee returns the class of fee. minimumFee is that of its denom, of which 0 counts as 1, and feeCount is the
 // result of CountMinimumFees.
 func ClassifyFee(fee, minimumFee Amount, feeCount uint64) (class FeeClass) {
@@ -31,4 +34,22 @@ func (c FeeClass) ComputeFee(minimumFee Amount, feeCount uint64) (fee Amount, is
 		minimumFee = cmp.Or(minimumFee, NewAmount(1))
 	}
 	return minimumFee.Mul(feeCount * c.Multiple())
+}
+
+// LocateFee returns the denom of the fee of operation and a pointer to its field, which is nil if operation pays none.
+func LocateFee(operation Operation) (denom string, fee *Amount) {
+	switch operation := operation.(type) {
+	case *Transfer:
+		return operation.Denom, &operation.Fee
+	case *Send:
+		return operation.Denom, &operation.Fee
+	case *OpenChannel:
+		return operation.FeeDenom, &operation.Fee
+	case *CloseChannel:
+		return operation.FeeDenom, &operation.Fee
+	case *CancelPayment:
+		return operation.FeeDenom, &operation.Fee
+	default:
+		return "", nil
+	}
 }

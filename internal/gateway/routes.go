@@ -104,7 +104,12 @@ func (r *routes) buildHandlers(walletServer, relayServer *apiserver.Server, limi
 	if getQueueLength == nil {
 		getQueueLength = capacity.CountRunnableGoroutines
 	}
-	r.startTask(func(ctx context.Context) { limiter.MonitorSaturation(ctx, getQueueLength) })
+	shedSubmitters := func() {
+		for _, ledger := range r.ledgers {
+			ledger.Submitter.RecordCPUShortage()
+		}
+	}
+	r.startTask(func(ctx context.Context) { limiter.MonitorSaturation(ctx, getQueueLength, shedSubmitters) })
 	return origins.Handler(limiter.AnnounceSaturation(wallets)), relayers
 }
 

@@ -58,6 +58,7 @@ func (b BatchIdentity) buildSignedBytes(confirmation *Confirmation) []byte {
 		signed = protocol.AppendUvarint(signed, tip.GetActivationHeight())
 		signed = protocol.AppendBytes(signed, tip.GetNextValidatorsHash())
 		signed = protocol.AppendBytes(signed, tip.GetParametersHash())
+		signed = protocol.AppendUvarint(signed, uint64(tip.GetFeeClass()))
 	}
 	return signed
 }

@@ -261,6 +261,8 @@ type LedgerTip struct {
 	// Both are empty unless they were requested and the gateway has them for that header. GetStateProof has them too.
 	Upgrade      []byte `protobuf:"bytes,8,opt,name=upgrade,proto3" json:"upgrade,omitempty"`
 	UpgradeProof []byte `protobuf:"bytes,9,opt,name=upgrade_proof,json=upgradeProof,proto3" json:"upgrade_proof,omitempty"`
+	// The fee estimate: a transaction needs 2^fee_class times its lowest fee to be in the next block. It is not proven.
+	FeeClass uint32 `protobuf:"varint,10,opt,name=fee_class,json=feeClass,proto3" json:"fee_class,omitempty"`
 	// Only in an OperatorConfirmation: the SHA-256 of the latest parameters that the operator has verified, if it has any.
 	ParametersHash []byte `protobuf:"bytes,11,opt,name=parameters_hash,json=parametersHash,proto3" json:"parameters_hash,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -358,6 +360,13 @@ func (x *LedgerTip) GetUpgradeProof() []byte {
 		return x.UpgradeProof
 	}
 	return nil
+}
+
+func (x *LedgerTip) GetFeeClass() uint32 {
+	if x != nil {
+		return x.FeeClass
+	}
+	return 0
 }
 
 func (x *LedgerTip) GetParametersHash() []byte {
@@ -1689,7 +1698,7 @@ const file_proofrelay_v1_gateway_proto_rawDesc = "" +
 	"\x0fGetTipsResponse\x12,\n" +
 	"\x04tips\x18\x01 \x03(\v2\x18.proofrelay.v1.LedgerTipR\x04tips\x12I\n" +
 	"\rconfirmations\x18\x02 \x03(\v2#.proofrelay.v1.OperatorConfirmationR\rconfirmations\x12:\n" +
-	"\areceipt\x18\x03 \x01(\v2 .proofrelay.v1.SubmissionReceiptR\areceipt\"\xea\x02\n" +
+	"\areceipt\x18\x03 \x01(\v2 .proofrelay.v1.SubmissionReceiptR\areceipt\"\x87\x03\n" +
 	"\tLedgerTip\x12\x1b\n" +
 	"\tledger_id\x18\x01 \x01(\tR\bledgerId\x12\x16\n" +
 	"\x06header\x18\x02 \x01(\fR\x06header\x12\x1e\n" +
@@ -1701,7 +1710,9 @@ const file_proofrelay_v1_gateway_proto_rawDesc = "" +
 	"\x14next_validators_hash\x18\x06 \x01(\fR\x12nextValidatorsHash\x12+\n" +
 	"\x11activation_height\x18\a \x01(\x04R\x10activationHeight\x12\x18\n" +
 	"\aupgrade\x18\b \x01(\fR\aupgrade\x12#\n" +
-	"\rupgrade_proof\x18\t \x01(\fR\fupgradeProof\x12'\n" +
+	"\rupgrade_proof\x18\t \x01(\fR\fupgradeProof\x12\x1b\n" +
+	"\tfee_class\x18\n" +
+	" \x01(\rR\bfeeClass\x12'\n" +
 	"\x0fparameters_hash\x18\v \x01(\fR\x0eparametersHash\"a\n" +
 	"\x19ConfirmSubmissionsRequest\x12D\n" +
 	"\vsubmissions\x18\x01 \x03(\v2\".proofrelay.v1.ForwardedSubmissionR\vsubmissions\"r\n" +

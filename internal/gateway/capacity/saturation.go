@@ -19,6 +19,8 @@ const (
 	drainedQueueLengthPerProcessor = 16
 	// saturatedDuration exceeds the burst that a block causes at a sustainable rate.
 	saturatedDuration = time.Second
+	// shortageDuration is when bulk work is refused, so that no wallet has to be.
+	shortageDuration = saturatedDuration / 2
 )
 
 // CountRunnableGoroutines returns the length of the process's run queue.
@@ -29,14 +31,16 @@ func CountRunnableGoroutines() int {
 }
 
 // MonitorSaturation samples getQueueLength until ctx ends. The signal is a run queue that does not drain, because CPU
-// usage cannot tell a burst from a backlog.
-func (l *Limiter) MonitorSaturation(ctx context.Context, getQueueLength func() int) {
+// usage cannot tell a burst from a backlog. It calls onShortage at each sample once the backlog is shortageDuration old.
+func (l *Limiter) MonitorSaturation(ctx context.Context, getQueueLength func() int, onShortage func()) {
 	var backlogStart time.Time
 	for poll.Sleep(ctx, sampleInterval) == nil {
 		if getQueueLength() <= max(drainedQueueLength, drainedQueueLengthPerProcessor*runtime.GOMAXPROCS(0)) {
 			backlogStart = time.Time{}
 		} else if backlogStart.IsZero() {
 			backlogStart = time.Now()
+		} else if time.Since(backlogStart) >= shortageDuration {
+			onShortage()
 		}
 		l.isSaturated.Store(!backlogStart.IsZero() && time.Since(backlogStart) >= saturatedDuration)
 	}

@@ -121,6 +121,24 @@ func (l *Ledger) GetCachedParameters() *Parameters {
 	return nil
 }
 
+// EstimateFeeClass returns the estimate that came with the parameters of a recent block, or 0.
+func (l *Ledger) EstimateFeeClass() protocol.FeeClass {
+	if cached := l.GetCachedParameters(); cached != nil {
+		return cached.FeeClass
+	}
+	return 0
+}
+
+// GetMinimumFee implements submit.Chain.
+func (l *Ledger) GetMinimumFee(denom string) (minimumFee protocol.Amount, isKnown bool) {
+	if cached := l.parameters.Load(); cached != nil {
+		if listed := cached.Decoded.FindDenom(denom); listed != nil {
+			return listed.MinimumFee, true
+		}
+	}
+	return minimumFee, false
+}
+
 // HasTipParameters reports whether GetRecentParameters would return without a query.
 func (l *Ledger) HasTipParameters() bool {
 	cached := l.parameters.Load()

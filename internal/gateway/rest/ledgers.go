@@ -24,6 +24,7 @@ type ledgerBody struct {
 	Current       bool                   `json:"current"`
 	Height        uint64                 `json:"height"`
 	IndexedRanges []heightRange          `json:"indexed_ranges"`
+	FeeMultiple   uint64                 `json:"fee_multiple"`
 	Denoms        []protocol.DenomStatus `json:"denoms,omitempty"`
 }
 
@@ -43,6 +44,7 @@ func (a *API) listLedgers(request *http.Request) (ledgersBody, error) {
 				described.Height = height
 			}
 		}
+		described.FeeMultiple = ledger.EstimateFeeClass().Multiple()
 		for _, heights := range ledger.Index.GetRanges() {
 			described.IndexedRanges = append(
 				described.IndexedRanges,

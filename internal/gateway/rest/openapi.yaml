@@ -182,12 +182,15 @@ components:
           type: array
           items:
             type: object
-            required: [ledger_id, current, height, indexed_ranges]
+            required: [ledger_id, current, height, indexed_ranges, fee_multiple]
             properties:
               ledger_id: {type: string}
               current: {type: boolean, description: Whether the gateway has the ledger's latest block.}
               height: {$ref: "#/components/schemas/Height"}
               indexed_ranges: {$ref: "#/components/schemas/Ranges"}
+              fee_multiple:
+                type: integer
+                description: The estimate of how many times its lowest fee a transaction needs for the next block. It is not proven, so cap it.
               denoms: {type: array, description: Absent while the ledger is unreachable., items: {$ref: "#/components/schemas/Denom"}}
     Denom:
       type: object

@@ -155,5 +155,6 @@ func describeHeader(ledger *mirror.Ledger, header *upstream.Header) *proofrelayv
 		Height:             header.Height(),
 		NextValidatorsHash: nextValidatorsHash[:],
 		ActivationHeight:   header.Trailer.ActivationHeight,
+		FeeClass:           uint32(ledger.EstimateFeeClass()),
 	}
 }

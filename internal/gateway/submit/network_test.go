@@ -145,6 +145,8 @@ func (n *fakeNetwork) HasTransaction(id protocol.Hash) bool {
 	return slices.Contains(n.executed, id)
 }
 
+func (*fakeNetwork) GetMinimumFee(string) (protocol.Amount, bool) { return protocol.NewAmount(1), true }
+
 // commitBlock executes the pool at the next slot, except for lost, and waits for the submitter's reaction.
 func (n *fakeNetwork) commitBlock(lost ...protocol.Hash) {
 	time.Sleep(time.Until(n.options.Schedule.GetNextSlotTime(time.Now())))

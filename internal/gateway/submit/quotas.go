@@ -25,6 +25,8 @@ const (
 	// maxLightWeight separates light requests, such as a wallet's, from heavy ones.
 	maxLightWeight = 16
 
+	// A light request may exceed a full capacity by 1/feeReserveDivisor of it for each fee class.
+	feeReserveDivisor = 64
 	// A failed transaction pays no fee, so it costs its cause time: at most 1,000 per second can be forged, or
 	// 4,000 rejected by validators.
 	failurePenalty   = time.Millisecond
@@ -47,16 +49,17 @@ func sumWeights(transactions [][]byte) (weight int) {
 // fairShares divides a capacity: a key may hold at most as much as is still free. One key alone gets half,
 // and under pressure the heaviest is refused first while a light one still fits.
 type fairShares struct {
+	capacity   int
 	freeWeight int
 	weights    map[clientKey]int
 }
 
 func newFairShares(capacity int) fairShares {
-	return fairShares{freeWeight: capacity, weights: map[clientKey]int{}}
+	return fairShares{capacity: capacity, freeWeight: capacity, weights: map[clientKey]int{}}
 }
 
-func (s *fairShares) hasCapacity(key clientKey, weight int) bool {
-	return s.weights[key]+weight <= s.freeWeight
+func (s *fairShares) hasCapacity(key clientKey, weight int, feeClass protocol.FeeClass) bool {
+	return s.weights[key]+weight <= s.freeWeight+int(feeClass)*s.capacity/feeReserveDivisor
 }
 
 // addWeight releases weight if it is negative.
@@ -109,21 +112,29 @@ type quotas struct {
 	forgeries penalties[netip.Addr]
 	// overloads saves the verification of a sender's transactions while validators refuse them. It is charged only
 	// for verified ones, so nobody can use up another sender's quota.
-	overloads penalties[protocol.Address]
+	overloads penalties[senderKey]
+	bulk      bulkUsage
+}
+
+// senderKey separates a sender's fee classes, because validators that refuse one may admit a higher one.
+type senderKey struct {
+	sender   protocol.Address
+	feeClass protocol.FeeClass
 }
 
 func newQuotas() *quotas {
 	return &quotas{
+		bulk:      newBulkUsage(),
 		undecided: newFairShares(undecidedCapacity),
 		pending:   newFairShares(pendingCapacity),
 		failures:  newPenalties[netip.Addr](),
 		forgeries: newPenalties[netip.Addr](),
-		overloads: newPenalties[protocol.Address](),
+		overloads: newPenalties[senderKey](),
 	}
 }
 
 // reserveRequest adds weight to the client's undecided transactions, or returns a retryable error.
-func (q *quotas) reserveRequest(client clientKey, transactionCount, weight int, now time.Time) error {
+func (q *quotas) reserveRequest(client clientKey, transactionCount, weight int, feeClass protocol.FeeClass, now time.Time) error {
 	var delay time.Duration
 	if client.isHeavy {
 		delay = q.failures.getRetryDelay(client.address, now)
@@ -133,7 +144,10 @@ func (q *quotas) reserveRequest(client clientKey, transactionCount, weight int, 
 	if delay > 0 {
 		return admission.NewRetryError(errors.New("too many recent transactions from this address were invalid"), delay)
 	}
-	if !q.undecided.hasCapacity(client, weight) || !q.pending.hasCapacity(client, weight) {
+	if client.isHeavy && q.bulk.recordRequest(client.address, weight, now) {
+		return admission.NewRetryError(errors.New("the gateway lacks CPU time, and this address is among its heaviest submitters"), shortageHoldDuration)
+	}
+	if !q.undecided.hasCapacity(client, weight, feeClass) || !q.pending.hasCapacity(client, weight, feeClass) {
 		return admission.NewRetryError(errors.New("too many transactions from this address are waiting"), quotaRetryDelay)
 	}
 	q.undecided.addWeight(client, weight)
@@ -144,8 +158,8 @@ func (q *quotas) reserveRequest(client clientKey, transactionCount, weight int, 
 func (q *quotas) chargeRefusal(refused *transaction, decided decision, now time.Time) {
 	if decided.retryDelay == 0 {
 		q.failures.addPenalty(refused.client.address, rejectionPenalty*time.Duration(computeWeight(refused.encoded)), now)
-	} else if q.overloads.getRetryDelay(refused.sender, now) < decided.retryDelay {
+	} else if q.overloads.getRetryDelay(refused.getSenderKey(), now) < decided.retryDelay {
 		// An overload is not the sender's fault, so it never costs more than the delay that the validators asked for.
-		q.overloads.addPenalty(refused.sender, failurePenalty, now)
+		q.overloads.addPenalty(refused.getSenderKey(), failurePenalty, now)
 	}
 }

@@ -180,8 +180,8 @@ func TestHeavyRequestsLeaveCapacityToTheWalletsOfTheirAddress(t *testing.T) {
 		limited := newQuotas()
 		heavy := clientKey{abuserAddress, true}
 		getShares(limited).addWeight(heavy, getShares(limited).freeWeight/2)
-		require.Error(t, limited.reserveRequest(heavy, 1, 1, time.Now()), name)
-		require.NoError(t, limited.reserveRequest(clientKey{abuserAddress, false}, 1, 1, time.Now()), name)
+		require.Error(t, limited.reserveRequest(heavy, 1, 1, 0, time.Now()), name)
+		require.NoError(t, limited.reserveRequest(clientKey{abuserAddress, false}, 1, 1, 0, time.Now()), name)
 	}
 }
 
@@ -211,14 +211,14 @@ func TestFairSharesRefuseTheHeaviestKeysFirst(t *testing.T) {
 	getKey := func(index int) clientKey { return clientKey{address: netip.AddrFrom4([4]byte{192, 0, 2, byte(index)})} }
 	shares := newFairShares(1000)
 	for attempt := range 10_000 {
-		if key := getKey(attempt % heavyKeyCount); shares.hasCapacity(key, 1) {
+		if key := getKey(attempt % heavyKeyCount); shares.hasCapacity(key, 1, 0) {
 			shares.addWeight(key, 1)
 		}
 	}
 	for index := range heavyKeyCount {
 		require.Equal(t, 100, shares.weights[getKey(index)])
 	}
-	require.True(t, shares.hasCapacity(getKey(heavyKeyCount), 100))
+	require.True(t, shares.hasCapacity(getKey(heavyKeyCount), 100, 0))
 }
 
 func TestForgeriesInLightRequestsLimitTheirAddressToSingleTransactions(t *testing.T) {

@@ -52,6 +52,8 @@ type StateProof struct {
 	// Value is nil if the key is absent.
 	Value []byte
 	Proof []byte
+	// FeeClass is the unproven fee estimate of the endpoint that answered.
+	FeeClass protocol.FeeClass
 }
 
 // ProveState returns the entry of key at minHeight or later.

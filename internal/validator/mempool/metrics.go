@@ -27,6 +27,10 @@ func newMetrics(registerer prometheus.Registerer, pool *Pool) *metrics {
 		Name: "proofrelay_mempool_rate_limit",
 		Help: "Ledger-wide transactions per second above which requests are refused. It falls when the disk or the network sustains less, or large blocks are late.",
 	}, pool.getRateLimit)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "proofrelay_mempool_fee_multiple",
+		Help: "The fee estimate, as a multiple of a transaction's lowest fee. It is 1 unless demand exceeds the ledger's rate.",
+	}, func() float64 { return float64(pool.EstimateFeeClass().Multiple()) })
 	return &metrics{
 		admission:     telemetry.NewStage(registerer, "admission"),
 		dissemination: telemetry.NewStage(registerer, "dissemination"),

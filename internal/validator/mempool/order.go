@@ -162,11 +162,12 @@ func (p *Pool) listNextBlock() []*entry {
 	return candidates
 }
 
-// EstimateFeeClass returns the lowest fee class that the rate limit admits without delay, and that no backlog keeps out
-// of the next block.
-func (p *Pool) EstimateFeeClass() protocol.FeeClass {
-	p.lockAtTip()
-	defer p.mutex.Unlock()
+// EstimateFeeClass returns the lowest fee class that, at the latest flush, the rate limit admitted without delay and no
+// backlog kept out of the next block. It takes no lock.
+func (p *Pool) EstimateFeeClass() protocol.FeeClass { return protocol.FeeClass(p.feeEstimate.Load()) }
+
+// computeFeeEstimate requires p.mutex.
+func (p *Pool) computeFeeEstimate() protocol.FeeClass {
 	if p.reservations == nil {
 		return 0
 	}

@@ -48,6 +48,11 @@ func (c *cluster) countByFeeClass(bundles []*ledger.Bundle) map[protocol.FeeClas
 	return counts
 }
 
+func estimateAfterFlush(pool *Pool) protocol.FeeClass {
+	pool.flushBundles()
+	return pool.EstimateFeeClass()
+}
+
 func listDigests(bundles []*ledger.Bundle) map[protocol.Hash]bool {
 	digests := make(map[protocol.Hash]bool)
 	for _, bundle := range bundles {
@@ -58,13 +63,13 @@ func listDigests(bundles []*ledger.Bundle) map[protocol.Hash]bool {
 
 func TestFullBlockTakesHigherFeesFirstAndSharesAQuarter(t *testing.T) {
 	c, pool := newSmallCluster(t)
-	require.Zero(t, pool.EstimateFeeClass())
+	require.Zero(t, estimateAfterFlush(pool))
 	c.deliverWithFee(pool, 1, 30, 1)
-	require.EqualValues(t, 1, pool.EstimateFeeClass())
+	require.EqualValues(t, 1, estimateAfterFlush(pool))
 	c.deliverWithFee(pool, 1, 30, 2)
 	c.deliverWithFee(pool, 1, 4, 10)
 	pool.limits.now = func() time.Time { return time.Now().Add(time.Minute) } // Only the backlog remains.
-	require.EqualValues(t, 2, pool.EstimateFeeClass())
+	require.EqualValues(t, 2, estimateAfterFlush(pool))
 	block := c.finalizeBlock(pool.ListCandidates()...)
 	require.Equal(t, map[protocol.FeeClass]int{3: 40, 1: 110, 0: 50}, c.countByFeeClass(block.Block.Bundles))
 }

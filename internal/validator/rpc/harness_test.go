@@ -47,6 +47,7 @@ func (m *fakeMempool) Submit(clientAddress netip.Addr, transactions [][]byte) (r
 }
 
 func (*fakeMempool) GetStatus(protocol.Hash) mempool.Status { return mempool.Status{} }
+func (*fakeMempool) EstimateFeeClass() protocol.FeeClass    { return 0 }
 func (*fakeMempool) CountTransactions() int                 { return 0 }
 
 // testNode serves the blocks of one test ledger.
