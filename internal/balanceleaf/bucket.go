@@ -105,11 +105,16 @@ func (b Bucket) SplitAt(address *protocol.Address) (below Bucket, own Record, ab
 	return b[:len(b)-len(above)], nil, above
 }
 
+// StartsWithRecord reports whether b is long enough for CutRecord.
+func (b Bucket) StartsWithRecord() bool {
+	return len(b) >= recordHeaderSize && len(b) >= b.getFirstRecordSize()
+}
+
 // Validate returns an error unless b is canonical.
 func (b Bucket) Validate() error {
 	var previous, record Record
 	for len(b) > 0 {
-		if len(b) < recordHeaderSize || len(b) < b.getFirstRecordSize() {
+		if !b.StartsWithRecord() {
 			return fmt.Errorf("account record is truncated at %d bytes", len(b))
 		}
 		record, b = b.CutRecord()

@@ -2,6 +2,7 @@ package genesis
 
 import (
 	"bufio"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -15,6 +16,13 @@ import (
 // accountsFormat starts an accounts file and versions it. Records follow in ascending order of
 // address: the address, then one amount per native denom.
 const accountsFormat = "PRA1"
+
+const (
+	// accountsChunkBytes is the unit in which an accounts file is hashed and decoded. It exceeds the largest record.
+	accountsChunkBytes = 1 << 18
+	// accountBatchCount is the number of decoded chunks in memory.
+	accountBatchCount = 8
+)
 
 // Account is an account's initial balances.
 type Account struct {
@@ -79,31 +87,88 @@ func (l *Ledger) WriteAccounts(path string, accounts []Account) error {
 	return err
 }
 
-// ScanAccounts checks l.AccountsFile against l.AccountsHash, then calls visit for each account in
-// ascending order of address. Account.Balances is reused between calls.
+// ScanAccounts calls visit for each account of l.AccountsFile in ascending order of address. It streams the file, and so
+// can compare it with l.AccountsHash only at the end: after an error the caller must discard what it has visited.
+// Account.Balances is valid only during the call.
 func (l *Ledger) ScanAccounts(visit func(account Account)) error {
-	contents, err := os.ReadFile(l.AccountsFile)
+	file, err := os.Open(l.AccountsFile)
 	if err != nil {
 		return fmt.Errorf("accounts_file of ledger %s: %w", l.ID, err)
 	}
-	if digest := protocol.HashBytes(contents); digest != l.AccountsHash {
-		return fmt.Errorf("%s: SHA-256 digest is %s, but accounts_sha256 is %s", l.AccountsFile, digest, l.AccountsHash)
+	defer file.Close()
+	// Hashing, decoding and visiting each take a similar time, and run concurrently.
+	contents, hashed := io.Pipe()
+	digest := sha256.New()
+	go func() {
+		_, err := io.CopyBuffer(io.MultiWriter(digest, hashed), struct{ io.Reader }{file}, make([]byte, accountsChunkBytes))
+		hashed.CloseWithError(err)
+	}()
+	decoded := make(chan *accountBatch, accountBatchCount)
+	spare := make(chan *accountBatch, accountBatchCount)
+	for range accountBatchCount {
+		spare <- new(accountBatch)
 	}
-	reader := protocol.NewReader(contents)
-	if format := reader.ReadFixed("format", len(accountsFormat)); string(format) != accountsFormat {
-		return fmt.Errorf("%s: format is %q, expected %q", l.AccountsFile, format, accountsFormat)
+	var decodeErr error
+	go func() {
+		defer close(decoded)
+		decodeErr = l.decodeAccounts(bufio.NewReaderSize(contents, 2*accountsChunkBytes), spare, decoded)
+	}()
+	for batch := range decoded {
+		for index, address := range batch.addresses {
+			visit(Account{Address: address, Balances: batch.balances[index*len(l.Denoms):][:len(l.Denoms)]})
+		}
+		spare <- batch
 	}
-	checker := accountChecker{ledger: l}
-	account := Account{Balances: make([]protocol.Amount, len(l.Denoms))}
-	for reader.Len() > 0 {
-		account.Address = reader.ReadAddress("address")
-		for index := range account.Balances {
-			account.Balances[index] = reader.ReadAmount("balance")
-		}
-		if err := errors.Join(reader.Err(), checker.checkAccount(account)); err != nil {
-			return fmt.Errorf("%s: %w", l.AccountsFile, err)
-		}
-		visit(account)
+	if _, err := io.Copy(io.Discard, contents); err != nil {
+		return fmt.Errorf("accounts_file of ledger %s: %w", l.ID, err)
+	}
+	if actual := protocol.Hash(digest.Sum(nil)); actual != l.AccountsHash {
+		return fmt.Errorf("%s: SHA-256 digest is %s, but accounts_sha256 is %s", l.AccountsFile, actual, l.AccountsHash)
+	}
+	if decodeErr != nil {
+		return fmt.Errorf("%s: %w", l.AccountsFile, decodeErr)
 	}
 	return nil
+}
+
+// accountBatch holds consecutive accounts, with one balance per denom for each.
+type accountBatch struct {
+	addresses []protocol.Address
+	balances  []protocol.Amount
+}
+
+// decodeAccounts fills the batches of spare, and sends them to decoded.
+func (l *Ledger) decodeAccounts(contents *bufio.Reader, spare <-chan *accountBatch, decoded chan<- *accountBatch) error {
+	if format, _ := contents.Peek(len(accountsFormat)); string(format) != accountsFormat {
+		return fmt.Errorf("format is %q, expected %q", format, accountsFormat)
+	}
+	_, _ = contents.Discard(len(accountsFormat)) // Discarding peeked bytes cannot fail.
+	checker := accountChecker{ledger: l}
+	for {
+		chunk, readErr := contents.Peek(accountsChunkBytes)
+		// The end of a chunk may be a part of a record, unless the file ends there.
+		reservedBytes := protocol.AddressSize + len(l.Denoms)*protocol.MaxAmountSize
+		if readErr != nil {
+			reservedBytes = 0
+		}
+		batch := <-spare
+		batch.addresses, batch.balances = batch.addresses[:0], batch.balances[:0]
+		reader := protocol.NewReader(chunk)
+		for reader.Len() > reservedBytes {
+			address := reader.ReadAddress("address")
+			for range l.Denoms {
+				batch.balances = append(batch.balances, reader.ReadAmount("balance"))
+			}
+			account := Account{Address: address, Balances: batch.balances[len(batch.balances)-len(l.Denoms):]}
+			if err := cmp.Or(reader.Err(), checker.checkAccount(account)); err != nil {
+				return err
+			}
+			batch.addresses = append(batch.addresses, address)
+		}
+		decoded <- batch
+		if readErr != nil {
+			return nil // ScanAccounts gets a read error again.
+		}
+		_, _ = contents.Discard(len(chunk) - reader.Len())
+	}
 }

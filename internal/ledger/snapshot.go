@@ -63,12 +63,13 @@ func (m *metadata) getSnapshotVersion() uint32 {
 // ReadSnapshot reads a snapshot up to the end of reader, recomputes both roots from its contents, and compares them
 // with trailer, that of the snapshot's block. A snapshot from a peer needs ReadUntrustedSnapshot.
 func ReadSnapshot(parameters *Parameters, reader io.Reader, trailer protocol.Trailer) (*State, error) {
-	return restoreState(parameters, reader, trailer, channel.ReadSnapshot)
+	return restoreState(parameters, reader, trailer, bank.State{}, channel.ReadSnapshot)
 }
 
 // ReadUntrustedSnapshot is ReadSnapshot with the trailer of a verified header. It hashes the trees once more,
-// before it builds them, so a false snapshot occupies a small multiple of its size.
-func ReadUntrustedSnapshot(parameters *Parameters, reader io.Reader, trailer protocol.Trailer) (*State, error) {
+// before it builds them, so a false snapshot occupies a small multiple of its size. The result shares its unchanged
+// balances with base, the state that it will replace.
+func ReadUntrustedSnapshot(base *State, reader io.Reader, trailer protocol.Trailer) (*State, error) {
 	readChannels := func(section io.Reader, hostDigest protocol.Hash) (*channel.State, error) {
 		verified, err := channel.VerifySnapshotTrees(section, hostDigest, trailer.ProtocolRoot)
 		if err != nil {
@@ -76,13 +77,13 @@ func ReadUntrustedSnapshot(parameters *Parameters, reader io.Reader, trailer pro
 		}
 		return channel.ReadSnapshot(verified, hostDigest)
 	}
-	return restoreState(parameters, reader, trailer, readChannels)
+	return restoreState(base.parameters, reader, trailer, base.balances, readChannels)
 }
 
 type channelReader func(section io.Reader, hostDigest protocol.Hash) (*channel.State, error)
 
-func restoreState(parameters *Parameters, reader io.Reader, trailer protocol.Trailer, readChannels channelReader) (*State, error) {
-	state, err := readSnapshot(parameters, bufio.NewReaderSize(reader, snapshotBufferSize), readChannels)
+func restoreState(parameters *Parameters, reader io.Reader, trailer protocol.Trailer, base bank.State, readChannels channelReader) (*State, error) {
+	state, err := readSnapshot(parameters, bufio.NewReaderSize(reader, snapshotBufferSize), base, readChannels)
 	if err != nil {
 		return nil, fmt.Errorf("read snapshot: %w", err)
 	}
@@ -93,7 +94,7 @@ func restoreState(parameters *Parameters, reader io.Reader, trailer protocol.Tra
 	return state, errors.Join(state.loadFlowHistories(), state.loadPaymentLog())
 }
 
-func readSnapshot(parameters *Parameters, reader *bufio.Reader, readChannels channelReader) (*State, error) {
+func readSnapshot(parameters *Parameters, reader *bufio.Reader, base bank.State, readChannels channelReader) (*State, error) {
 	header, encodedMetadata, err := readSnapshotHeader(reader)
 	if err != nil {
 		return nil, err
@@ -105,7 +106,7 @@ func readSnapshot(parameters *Parameters, reader *bufio.Reader, readChannels cha
 	if expected := state.getSnapshotVersion(); header.Version != expected {
 		return nil, fmt.Errorf("format is version %d, but the metadata is of version %d", header.Version, expected)
 	}
-	if state.balances, err = bank.ReadSnapshot(reader, len(state.denomStates)); err != nil {
+	if state.balances, err = base.ReadSharedSnapshot(reader, len(state.denomStates)); err != nil {
 		return nil, err
 	}
 	if state.replayIDs, err = replayset.ReadSnapshot(reader, parameters.MaxValidityBlocks); err != nil {

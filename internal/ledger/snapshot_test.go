@@ -39,7 +39,7 @@ func requireEverySnapshotContinues(t *testing.T, host *ledgertest.Ledger) {
 	for height := range host.Height() {
 		original := host.GetBlock(height).State
 		next := host.GetBlock(height + 1)
-		restored, err := ledger.ReadUntrustedSnapshot(host.Parameters, bytes.NewReader(encodeSnapshot(t, original)), getStateTrailer(host.GetBlock(height)))
+		restored, err := ledger.ReadUntrustedSnapshot(host.GetBlock(0).State, bytes.NewReader(encodeSnapshot(t, original)), getStateTrailer(host.GetBlock(height)))
 		require.NoError(t, err)
 		require.Equal(t, original.Channels().LiveCounts(), restored.Channels().LiveCounts())
 		require.Error(t, restored.VerifyTrailer(next.Trailer))
@@ -125,7 +125,7 @@ func TestFalseSnapshotOfTinyEntriesIsRefusedBeforeItsTreesAreBuilt(t *testing.T)
 		require.NoError(t, err)
 		forged = append(forged, unreadTrees.Bytes()...)
 		alloctest.RequireAtMost(t, 4<<20+3*len(forged), func() {
-			_, err = ledger.ReadUntrustedSnapshot(f.Kestrel.Parameters, bytes.NewReader(forged), buildRoots(state))
+			_, err = ledger.ReadUntrustedSnapshot(state, bytes.NewReader(forged), buildRoots(state))
 		})
 		require.ErrorContains(t, err, expectedError)
 	}

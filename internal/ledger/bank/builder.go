@@ -29,17 +29,24 @@ type Builder struct {
 	denomCount   int
 	subtrees     [shardCount]node
 	workers      errgroup.Group
-	records      balanceleaf.Bucket // the unfinished shard; empty only before the first account
+	records      balanceleaf.Bucket // the unfinished shard
 	accountCount int                // in records
 	lastAddress  protocol.Address
+	hasAccounts  bool
+
+	// isUnverified is set if the records come from addUnverifiedRecords, so that the workers must validate them.
+	isUnverified bool
+	// base, unless nil, is the root of a trie whose equal subtrees the result shares.
+	base *node
 
 	balanceBuffer []Balance
-	recordBuffer  balanceleaf.Bucket
+	// spareBuffers has the memory of finished shards. Clearing new memory would be a large part of the serial work.
+	spareBuffers chan balanceleaf.Bucket
 }
 
 // NewBuilder returns a Builder for a ledger with denomCount denoms, at most 256.
 func NewBuilder(denomCount int) *Builder {
-	builder := &Builder{denomCount: denomCount}
+	builder := &Builder{denomCount: denomCount, spareBuffers: make(chan balanceleaf.Bucket, shardCount)}
 	builder.workers.SetLimit(runtime.GOMAXPROCS(0))
 	for index := range builder.subtrees {
 		builder.subtrees[index] = emptyLeaf
@@ -50,51 +57,108 @@ func NewBuilder(denomCount int) *Builder {
 // AddAccount adds an account whose amounts are listed by denom index. Missing amounts are zero.
 func (b *Builder) AddAccount(address protocol.Address, amounts []protocol.Amount) error {
 	if len(amounts) > b.denomCount {
-		return fmt.Errorf("account %x has %d amounts, but the ledger has %d denoms", address[:], len(amounts), b.denomCount)
+		return fmt.Errorf("account %x has %d amounts, but the ledger has %d denoms", slices.Clone(address[:]), len(amounts), b.denomCount)
 	}
 	b.balanceBuffer = b.balanceBuffer[:0]
 	for index, amount := range amounts {
 		b.balanceBuffer = append(b.balanceBuffer, Balance{DenomIndex: DenomIndex(index), Amount: amount})
 	}
-	b.recordBuffer = balanceleaf.AppendRecord(b.recordBuffer[:0], &address, b.balanceBuffer)
-	return b.addRecords(b.recordBuffer)
+	if b.hasAccounts && address.Compare(b.lastAddress) <= 0 {
+		return fmt.Errorf("account %x is repeated or out of order after %x", slices.Clone(address[:]), b.lastAddress[:])
+	}
+	if address[0] != b.lastAddress[0] {
+		b.finishShard()
+	}
+	previousSize := len(b.records)
+	if b.records = balanceleaf.AppendRecord(b.records, &address, b.balanceBuffer); len(b.records) > previousSize {
+		b.accountCount++
+	}
+	b.lastAddress, b.hasAccounts = address, true
+	return nil
 }
 
-func (b *Builder) addRecords(records balanceleaf.Bucket) error {
-	for record := range records.Records() {
-		address := record.Address()
-		if b.accountCount > 0 && address.Compare(b.lastAddress) <= 0 {
-			return fmt.Errorf("account %x is repeated or out of order after %x", address[:], b.lastAddress[:])
+// addUnverifiedRecords only assigns records to shards, which leaves the rest of their validation to the workers.
+// The Builder must not be used after an error.
+func (b *Builder) addUnverifiedRecords(records balanceleaf.Bucket) error {
+	b.isUnverified = true
+	for rest := records; len(rest) > 0; b.accountCount++ {
+		if !rest.StartsWithRecord() {
+			return rest.Validate()
 		}
-		if address[0] != b.lastAddress[0] {
+		if shardIndex := rest[0]; shardIndex != b.lastAddress[0] {
+			if shardIndex < b.lastAddress[0] {
+				return fmt.Errorf("address %x is out of order", balanceleaf.Record(rest).Address()[:])
+			}
+			b.records = append(b.records, records[:len(records)-len(rest)]...)
+			records = rest
 			b.finishShard()
+			b.lastAddress[0] = shardIndex
 		}
-		b.records = append(b.records, record...)
-		b.accountCount++
-		b.lastAddress = *address
+		_, rest = rest.CutRecord()
 	}
+	b.records = append(b.records, records...)
 	return nil
 }
 
 func (b *Builder) finishShard() {
-	records := b.records
-	accountCount := b.accountCount
-	subtree := &b.subtrees[b.lastAddress[0]]
-	b.records = make(balanceleaf.Bucket, 0, len(records)+len(records)/16)
-	b.accountCount = 0
+	records, accountCount, shardIndex, isUnverified := b.records, b.accountCount, b.lastAddress[0], b.isUnverified
 	b.workers.Go(func() error {
-		*subtree = buildHashedSubtree(records, accountCount, shardDepth)
+		defer func() { b.spareBuffers <- records[:0] }()
+		if isUnverified {
+			if err := records.Validate(); err != nil {
+				return err
+			}
+		}
+		b.subtrees[shardIndex] = buildHashedSubtree(records, accountCount, shardDepth)
+		shareSubtrees(&b.subtrees[shardIndex], findShard(b.base, shardIndex))
 		return nil
 	})
+	b.accountCount = 0
+	select {
+	case b.records = <-b.spareBuffers:
+	default:
+		b.records = make(balanceleaf.Bucket, 0, len(records)+len(records)/16)
+	}
+}
+
+// findShard returns the subtree of a shard, or nil if root is nil or has a leaf above it.
+func findShard(root *node, shardIndex byte) *node {
+	for range shardDepth {
+		if root == nil || root.isLeaf() {
+			return nil
+		}
+		root = root.selectChild(&protocol.Address{shardIndex})
+	}
+	return root
+}
+
+// shareSubtrees replaces each subtree of built, which no State uses yet, with that of base if they are equal. The two
+// are at the same depth, and base may be nil.
+func shareSubtrees(built, base *node) {
+	switch {
+	case base == nil:
+	case built.hash == base.hash:
+		*built = *base
+	case !built.isLeaf() && !base.isLeaf() && built.branchDepth() == base.branchDepth():
+		shareSubtrees(&built.children()[0], &base.children()[0])
+		shareSubtrees(&built.children()[1], &base.children()[1])
+	}
 }
 
 // Build returns the State, whose totals are all zero. The Builder must not be used afterwards.
 func (b *Builder) Build() State {
+	state, _ := b.buildVerified() // Only addUnverifiedRecords can cause an error.
+	return state
+}
+
+func (b *Builder) buildVerified() (State, error) {
 	b.finishShard()
-	_ = b.workers.Wait() // the workers return no error
+	if err := b.workers.Wait(); err != nil {
+		return State{}, err
+	}
 	root := joinLevel(b.subtrees[:], 0)
 	hashNewNodes(&root, 0)
-	return State{root: &root, directory: buildDirectory(&root, new(directory)), totals: make([]Totals, b.denomCount)}
+	return State{root: &root, directory: buildDirectory(&root, new(directory)), totals: make([]Totals, b.denomCount)}, nil
 }
 
 // joinLevel returns the common ancestor, at depth, of all subtrees of one level.

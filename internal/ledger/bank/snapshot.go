@@ -30,16 +30,26 @@ func (s State) WriteSnapshot(writer io.Writer) error {
 // with denomCount denoms. The caller authenticates the result by comparing its
 // Root and TotalsDigest with trusted ones. reader should be buffered.
 func ReadSnapshot(reader io.Reader, denomCount int) (State, error) {
+	return State{}.ReadSharedSnapshot(reader, denomCount)
+}
+
+// ReadSharedSnapshot is ReadSnapshot with a result that shares every unchanged subtree with s. Both together then
+// need little more memory than one of them, if few accounts differ.
+func (s State) ReadSharedSnapshot(reader io.Reader, denomCount int) (State, error) {
 	buffer := make([]byte, balanceleaf.MaxSize)
 	totals, err := readTotals(reader, buffer, denomCount)
 	if err != nil {
 		return State{}, fmt.Errorf("read denom totals: %w", err)
 	}
 	builder := NewBuilder(denomCount)
+	builder.base = s.root
 	if err := readBuckets(reader, buffer, builder); err != nil {
 		return State{}, fmt.Errorf("read balances: %w", err)
 	}
-	state := builder.Build()
+	state, err := builder.buildVerified()
+	if err != nil {
+		return State{}, fmt.Errorf("read balances: %w", err)
+	}
 	state.totals = totals
 	return state, nil
 }
@@ -65,10 +75,7 @@ func readBuckets(reader io.Reader, buffer []byte, builder *Builder) error {
 		if err != nil || len(frame) == 0 {
 			return err
 		}
-		if err := balanceleaf.Bucket(frame).Validate(); err != nil {
-			return err
-		}
-		if err := builder.addRecords(frame); err != nil {
+		if err := builder.addUnverifiedRecords(frame); err != nil {
 			return err
 		}
 	}
@@ -80,10 +87,10 @@ func appendFrame(buffer, frame []byte) []byte {
 
 // readFrame reads the next frame into buffer, whose length limits its size.
 func readFrame(reader io.Reader, buffer []byte) ([]byte, error) {
-	var size uint32
-	if err := binary.Read(reader, binary.BigEndian, &size); err != nil {
+	if _, err := io.ReadFull(reader, buffer[:4]); err != nil {
 		return nil, err
 	}
+	size := binary.BigEndian.Uint32(buffer)
 	if size > uint32(len(buffer)) {
 		return nil, fmt.Errorf("frame size %d exceeds %d", size, len(buffer))
 	}

@@ -31,6 +31,8 @@ type snapshotDownload struct {
 	byteCount     uint64
 	parameters    *ledger.Parameters
 	maxBlockBytes int
+	// base is the state that the snapshot replaces.
+	base *ledger.State
 	// changeCheckInterval is how long source may list changes that no quorum of peers lists. It grows with the failed
 	// attempts, so that a slow source also works without a quorum, as with Options.TrustedHeader.
 	changeCheckInterval time.Duration
@@ -53,6 +55,7 @@ func (s *Syncer) restoreSnapshot(ctx context.Context, attempt syncAttempt, listR
 		return err
 	}
 	download.listResponses = listResponses
+	download.base = s.options.Replica.State()
 	confirmAnchor := func(ctx context.Context) error { return s.confirmDownload(ctx, attempt, download.header) }
 	for _, runStep := range []func(context.Context) error{download.fetchChanges, download.fetchAnchor, confirmAnchor, download.fetchState} {
 		if err := runStep(ctx); err != nil {
@@ -209,6 +212,6 @@ func (d *snapshotDownload) fetchAnchor(ctx context.Context) (err error) {
 func (d *snapshotDownload) fetchState(ctx context.Context) (err error) {
 	reader := d.source.OpenSnapshot(ctx, d.height, d.byteCount, d.listResponses)
 	defer reader.Close()
-	d.state, err = ledger.ReadUntrustedSnapshot(d.parameters, reader, d.header.Trailer)
+	d.state, err = ledger.ReadUntrustedSnapshot(d.base, reader, d.header.Trailer)
 	return err
 }

@@ -133,6 +133,9 @@ func (r *Replica) Run(ctx context.Context) error {
 // Height returns the latest finalized height.
 func (r *Replica) Height() uint64 { return r.state.Height() }
 
+// State returns the latest finalized state.
+func (r *Replica) State() *ledger.State { return r.state }
+
 // GetEarlyExecutionTime returns the total time spent on executing other validators' blocks before their proposals.
 func (r *Replica) GetEarlyExecutionTime() time.Duration { return r.earlyExecution.getTotal() }
 
