@@ -70,7 +70,7 @@ func (d *Dialer) Dial(ctx context.Context, source netip.Addr, address string) (n
 	if err := path.WaitForHandshake(ctx); err != nil {
 		return nil, fmt.Errorf("dial %s: %w", address, err)
 	}
-	var settings net.Dialer
+	settings := net.Dialer{KeepAlive: -1} // As in the SDK's own dialer.
 	if target, err := netip.ParseAddrPort(address); err == nil && target.Addr().Is4() && target.Addr().IsLoopback() {
 		bindSource(&settings, source)
 	}

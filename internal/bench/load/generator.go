@@ -141,16 +141,20 @@ func (g *Generator) offerWorkload(ctx context.Context) error {
 func (g *Generator) offerTransfers(transfers []assignedTransfer) {
 	source := g.directions[transfers[0].SourceIndex]
 	batched := make([]assignedTransfer, 0, len(transfers))
+	var jobs []*wallet.Job
 	for index := range transfers {
 		transfer := &transfers[index]
 		if transfer.PrefersVoucher {
 			source.signer.vouchers.substituteVoucher(&transfer.Transfer, transfer.ComputeFee(g.options.MinimumFee))
 		}
 		if transfer.IsWallet {
-			source.signer.startWallet(transfer)
+			jobs = append(jobs, source.signer.addWallet(transfer))
 		} else {
 			batched = append(batched, *transfer)
 		}
+	}
+	if len(jobs) > 0 {
+		g.options.Wallets.StartWallets(jobs)
 	}
 	if len(batched) > 0 {
 		g.submitTransfers(source, batched)

@@ -136,11 +136,11 @@ func (s *signer) buildRecord(transfer *workload.Transfer) tracker.Record {
 	}
 }
 
-// startWallet hands transfer to a wallet, which signs it itself.
-func (s *signer) startWallet(transfer *assignedTransfer) {
+// addWallet tracks transfer, and returns the job of the wallet that signs it.
+func (s *signer) addWallet(transfer *assignedTransfer) *wallet.Job {
 	operation := s.buildOperation(transfer)
 	packet := buildPacket(&operation, s.options.Accounts.GetAddress(transfer.Sender))
-	s.options.Wallets.StartWallet(&wallet.Job{
+	return &wallet.Job{
 		WalletID:            s.options.Tracker.AddWallet(s.sourceIndex, packet, s.buildRecord(&transfer.Transfer)),
 		SourceIndex:         s.sourceIndex,
 		OnlineCount:         transfer.OnlineCount,
@@ -154,7 +154,7 @@ func (s *signer) startWallet(transfer *assignedTransfer) {
 		HasPaymentID:        transfer.HasPaymentID,
 		IsRepeated:          transfer.IsRepeated,
 		IsFirstTimeReceiver: s.options.IsNewNetwork && transfer.FirstTimeReceiver != protocol.Address{},
-	})
+	}
 }
 
 func (s *signer) buildOperation(transfer *assignedTransfer) protocol.Transfer {

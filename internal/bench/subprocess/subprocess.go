@@ -19,10 +19,11 @@ import (
 type Stream[S, R any] struct {
 	decoder *gob.Decoder
 
-	mutex    sync.Mutex
-	changed  sync.Cond
-	queue    []S
-	isClosed bool
+	mutex   sync.Mutex
+	changed sync.Cond
+	queue   []S
+	// isDue is set once queue must be written.
+	isDue, isClosed bool
 }
 
 // NewStream returns a stream over input and output. The caller must Close it.
@@ -38,7 +39,26 @@ func (s *Stream[S, R]) Send(message S) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.queue = append(s.queue, message)
+	s.isDue = true
 	s.changed.Signal()
+}
+
+// Queue adds message to those that the next Send or Flush writes. One write for many messages saves both processes a
+// system call and a thread's wake-up for each.
+func (s *Stream[S, R]) Queue(message S) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.queue = append(s.queue, message)
+}
+
+// Flush starts to write the queued messages, if there are any.
+func (s *Stream[S, R]) Flush() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.queue) > 0 {
+		s.isDue = true
+		s.changed.Signal()
+	}
 }
 
 // Close closes the output once the queued messages are written.
@@ -52,11 +72,12 @@ func (s *Stream[S, R]) Close() {
 func (s *Stream[S, R]) takeQueue() []S {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for len(s.queue) == 0 && !s.isClosed {
+	for !s.isDue && !s.isClosed {
 		s.changed.Wait()
 	}
 	messages := s.queue
 	s.queue = nil
+	s.isDue = false
 	return messages
 }
 
@@ -101,8 +122,10 @@ func Start[S, R any](subcommand string, environment ...string) (*Child[S, R], er
 	command := exec.Command(executable, subcommand)
 	command.Env = slices.Concat(environment, command.Environ())
 	command.Stderr = os.Stderr
-	// Ctrl-C must reach only the parent, which would otherwise report the child's exit as a failure.
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	// Ctrl-C must reach only the parent, which would otherwise report the child's exit as a failure. A process group
+	// would suffice for that, but Linux can divide CPU time among sessions (sched_autogroup_enabled). Each devnet process
+	// has its own, so the harness's checkers and all wallets together would get no more than one gateway.
+	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	input, inputErr := command.StdinPipe()
 	output, outputErr := command.StdoutPipe()
 	if err := errors.Join(inputErr, outputErr); err != nil {

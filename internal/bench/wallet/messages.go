@@ -4,7 +4,7 @@
 //	worker  in each process: runs one wallet per job, and counts requests and bytes
 //	wallet  opens a client, signs, submits, waits, reads the receiver's balance, and closes
 //
-// A worker reports a signature before it submits the transaction. Pool.Synchronize therefore makes every
+// A worker queues a signature before it submits the transaction. Pool.Synchronize therefore makes every
 // transaction of an existing block known to the tracker, without a wallet ever waiting for the harness.
 package wallet
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 
 	"golang.org/x/sync/errgroup"
 
@@ -43,23 +44,35 @@ func (w *worker) connectOnlineWallets(ctx context.Context, share onlineShare) er
 	return nil
 }
 
-// startOnlineWorkers spreads the online wallets evenly over workers of their own.
+// startOnlineWorkers spreads the online wallets evenly over workers of their own, which together have about one
+// thread per core.
 func (p *Pool) startOnlineWorkers() {
 	p.onlineWorkerCount = (p.config.OnlineCount + p.workerCapacity - 1) / p.workerCapacity
+	counts := make([]int, p.onlineWorkerCount)
+	for index := range p.config.OnlineCount {
+		workerIndex, _ := p.locateOnlineWallet(index)
+		counts[workerIndex]++
+	}
 	var share onlineShare
-	for index := range p.onlineWorkerCount {
-		share.FirstIndex += share.Count
-		share.Count = (p.config.OnlineCount - index + p.onlineWorkerCount - 1) / p.onlineWorkerCount
-		if !p.startWorker(share) {
+	for _, count := range counts {
+		share = onlineShare{FirstIndex: share.FirstIndex + share.Count, Count: count}
+		if !p.startWorker(share, (runtime.GOMAXPROCS(0)+len(counts)-1)/len(counts)) {
 			return
 		}
 	}
+}
+
+// locateOnlineWallet deals the online wallets to the workers in runs of jobsPerWrite.
+func (p *Pool) locateOnlineWallet(index int) (workerIndex, indexInWorker int) {
+	runIndex := index / jobsPerWrite
+	return runIndex % p.onlineWorkerCount, runIndex/p.onlineWorkerCount*jobsPerWrite + index%jobsPerWrite
 }
 
 // assignOnlineWallet gives job to the next online wallet, and returns that wallet's worker.
 func (p *Pool) assignOnlineWallet(job *Job) *workerProcess {
 	index := p.onlineTurns[job.OnlineCount] % job.OnlineCount
 	p.onlineTurns[job.OnlineCount]++
-	job.OnlineIndex = index / p.onlineWorkerCount
-	return p.workers[index%p.onlineWorkerCount]
+	workerIndex, indexInWorker := p.locateOnlineWallet(index)
+	job.OnlineIndex = indexInWorker
+	return p.workers[workerIndex]
 }

@@ -21,6 +21,8 @@ const (
 	maxWorkerCount   = 512
 	// maxWorkerThreads keeps the idle threads of many workers from spinning on the validators' cores.
 	maxWorkerThreads = 8
+	// jobsPerWrite consecutive jobs go to one worker. They then share a write, and often the check of a receipt's signatures.
+	jobsPerWrite = 16
 )
 
 // Pool runs wallets in worker processes, and passes what they report to a tracker. It is safe for
@@ -91,15 +93,15 @@ func (p *Pool) SetStartTime(startTime time.Time) {
 
 func (p *Pool) addWorkers() {
 	for len(p.workers)-p.onlineWorkerCount <= min(p.newWalletCount/p.workerCapacity+spareWorkerCount, maxWorkerCount) {
-		if !p.startWorker(onlineShare{}) {
+		if !p.startWorker(onlineShare{}, maxWorkerThreads) {
 			return
 		}
 	}
 }
 
-func (p *Pool) startWorker(online onlineShare) (ok bool) {
+func (p *Pool) startWorker(online onlineShare, threadCount int) (ok bool) {
 	child, err := subprocess.Start[request, response](WorkerCommand,
-		"GOGC=200", fmt.Sprint("GOMAXPROCS=", min(runtime.GOMAXPROCS(0), maxWorkerThreads)))
+		"GOGC=200", fmt.Sprint("GOMAXPROCS=", min(threadCount, runtime.GOMAXPROCS(0), maxWorkerThreads)))
 	if err != nil {
 		p.isStopped = true
 		p.abort(fmt.Errorf("start a wallet process: %w", err))
@@ -120,23 +122,34 @@ func (w *workerProcess) sendBarrier() <-chan struct{} {
 	return barrier
 }
 
-// StartWallet starts job. It does not block.
-func (p *Pool) StartWallet(job *Job) {
+// StartWallets starts jobs. It does not block.
+func (p *Pool) StartWallets(jobs []*Job) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.isStopped || len(p.workers) == 0 {
 		return
 	}
-	var selected *workerProcess
-	if job.OnlineCount > 0 {
-		selected = p.assignOnlineWallet(job)
-	} else {
-		selected = p.selectLeastBusyWorker()
-		p.newWalletCount++
+	var leastBusy *workerProcess
+	newJobCount := 0
+	for _, job := range jobs {
+		var selected *workerProcess
+		if job.OnlineCount > 0 {
+			selected = p.assignOnlineWallet(job)
+		} else {
+			if newJobCount%jobsPerWrite == 0 {
+				leastBusy = p.selectLeastBusyWorker()
+			}
+			selected = leastBusy
+			newJobCount++
+		}
+		selected.child.Queue(request{Job: job})
+		selected.activeCount++
 	}
-	selected.child.Send(request{Job: job})
-	selected.activeCount++
-	p.activeCount++
+	for _, worker := range p.workers {
+		worker.child.Flush()
+	}
+	p.newWalletCount += newJobCount
+	p.activeCount += len(jobs)
 	p.statistics.PeakConcurrent = max(p.statistics.PeakConcurrent, p.activeCount)
 	p.addWorkers()
 }

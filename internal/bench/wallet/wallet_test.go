@@ -28,3 +28,14 @@ func TestRefusedWalletIsRejectedWithDropOnOverload(t *testing.T) {
 	require.Equal(t, tracker.OutcomeRejected, result.Outcome.Kind)
 	require.Equal(t, tracker.ReasonOverloaded, result.Rejection)
 }
+
+func TestEachOnlineWalletHasItsOwnIndexInAWorker(t *testing.T) {
+	pool := &Pool{onlineWorkerCount: 3}
+	counts := make([]int, pool.onlineWorkerCount)
+	for index := range 7*jobsPerWrite + 5 {
+		workerIndex, indexInWorker := pool.locateOnlineWallet(index)
+		require.Equal(t, counts[workerIndex], indexInWorker)
+		counts[workerIndex]++
+	}
+	require.Equal(t, []int{3 * jobsPerWrite, 2*jobsPerWrite + 5, 2 * jobsPerWrite}, counts)
+}

@@ -20,6 +20,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/bench/dialer"
 	"github.com/proofrelay/proofrelay/internal/bench/subprocess"
 	"github.com/proofrelay/proofrelay/internal/bench/tracker"
+	"github.com/proofrelay/proofrelay/internal/poll"
 )
 
 // Wallets use the loopback addresses from firstAddressIndex on, round-robin. Customers use the lower ones.
@@ -27,6 +28,10 @@ const (
 	firstAddressIndex = 1 << 16
 	addressCount      = 1 << 22
 )
+
+// reportInterval is the longest delay of a signature or a result. Both carry their own time, and a barrier follows all
+// that are queued, so the delay changes no figure.
+const reportInterval = 100 * time.Millisecond
 
 // worker runs the wallets of one process.
 type worker struct {
@@ -56,6 +61,11 @@ func RunWorker(ctx context.Context, input io.Reader, output io.WriteCloser) erro
 	defer w.profiling.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	go func() {
+		for poll.Sleep(ctx, reportInterval) == nil {
+			w.stream.Flush()
+		}
+	}()
 	var startErr error
 	err := w.stream.Receive(func(message *request) {
 		switch {
@@ -69,7 +79,7 @@ func RunWorker(ctx context.Context, input io.Reader, output io.WriteCloser) erro
 			w.setStartTime(ctx, message.StartTime)
 		case message.Job != nil:
 			go func() {
-				w.stream.Send(response{WalletID: message.Job.WalletID, Result: new(w.runJob(ctx, message.Job))})
+				w.stream.Queue(response{WalletID: message.Job.WalletID, Result: new(w.runJob(ctx, message.Job))})
 			}()
 		default:
 			usage := &Usage{Requests: w.requestCount.Load(), LoadCPUTime: cputime.GetOwn() - w.preparationCPUTime}
@@ -165,7 +175,7 @@ func (w *worker) acquireMultiplexer(dial client.DialFunc) (*multiplexer, error) 
 
 func (w *worker) runJob(ctx context.Context, job *Job) tracker.WalletResult {
 	first := wallet{job: job, dropOnOverload: w.config.DropOnOverload, storeSignature: func(signature *tracker.WalletSignature) {
-		w.stream.Send(response{WalletID: job.WalletID, Signature: signature})
+		w.stream.Queue(response{WalletID: job.WalletID, Signature: signature})
 	}}
 	if job.HasPaymentID {
 		first.identifier = rand.Text()
