@@ -66,6 +66,9 @@ func (l *Ledger) GetBalances(ctx context.Context, address protocol.Address) (_ B
 	if err != nil {
 		return Balances{}, err
 	}
+	if len(latest.value) > 0 && latest.endpoint.IsGateway() && l.findProvenParameters(ctx) == nil {
+		l.proveParametersAt(ctx, latest.endpoint)
+	}
 	return l.nameBalances(ctx, latest.header, latest.value)
 }
 

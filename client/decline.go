@@ -22,7 +22,7 @@ func (l *Ledger) checkInbound(ctx context.Context, payment *protocol.Payment) (*
 		getTip = l.getCachedTip
 	}
 	tip, err := getTip(ctx)
-	if tip.header == nil {
+	if tip.value == nil {
 		if wasListed && errors.Is(err, ErrUnavailable) {
 			err = nil
 		}

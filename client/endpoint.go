@@ -15,6 +15,7 @@ import (
 	"github.com/proofrelay/proofrelay/client/internal/transport"
 	"github.com/proofrelay/proofrelay/internal/apiserver/apicodec"
 	"github.com/proofrelay/proofrelay/internal/apiserver/apilimits"
+	"github.com/proofrelay/proofrelay/internal/bootclock"
 	"github.com/proofrelay/proofrelay/internal/trust"
 )
 
@@ -44,6 +45,9 @@ type Endpoint struct {
 	socket     *transport.Socket
 	// prefetchedTip is what the sibling's latest GetTips request returned about this ledger.
 	prefetchedTip atomic.Pointer[tipAnswer]
+	// nextChallengeTime keeps a gateway that has left a bare challenge unanswered from delaying each result. The ledger's
+	// confirmationSlot guards it.
+	nextChallengeTime bootclock.Time
 	// lastDownloadTime is when bytes of a response with isDownload last arrived, or nil.
 	lastDownloadTime atomic.Pointer[time.Time]
 	// requestSizeLimit is 0 until a proxy has refused a request as too large. See sendInParts.

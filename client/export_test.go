@@ -40,6 +40,6 @@ func (l *Ledger) ListStatementRows(
 func (l *Ledger) QueryWait(ctx context.Context, reference Reference) error {
 	w := &waiter{ledger: l, reference: reference}
 	w.status.Store(&Status{ID: reference.ID, State: StateUnknown})
-	_, err := w.Query(ctx)
+	_, err := w.queryQuorumStatus(ctx)
 	return err
 }

@@ -7,10 +7,10 @@ import (
 	"math"
 	"time"
 
-	"github.com/proofrelay/proofrelay/client/internal/wait"
 	"github.com/proofrelay/proofrelay/internal/bootclock"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/internal/trust"
+	"github.com/proofrelay/proofrelay/internal/waitrule"
 	"github.com/proofrelay/proofrelay/lightclient"
 )
 
@@ -20,10 +20,19 @@ type latestAnswer[T any] struct {
 	endpoint *Endpoint
 	header   *lightclient.Header
 	value    T
-	// hasRelayedQuorum is the result of Ledger.hasRelayedQuorum, for an answer to GetTips.
+	// hasRelayedQuorum is the result of Ledger.hasRelayedQuorum, for an answer to GetTips. Only such an answer can
+	// lack header, and it then has claimedHeight.
 	hasRelayedQuorum bool
+	claimedHeight    uint64
 	// provesPaymentIDs means that an answer to GetTips proves that the next block accepts payment IDs.
 	provesPaymentIDs bool
+}
+
+func (a latestAnswer[T]) getHeight() uint64 {
+	if a.header == nil {
+		return a.claimedHeight
+	}
+	return a.header.Height()
 }
 
 // newLatestAnswer checks the signatures of the header with which endpoint answered a request sent at
@@ -124,7 +133,7 @@ func queryDueBlock[T any](
 		return answer, endpoints.ErrSkipped
 	}
 	minimumHeight := max(confirmed.Height, l.tracker.GetVerifiedHeight())
-	slot := l.schedule.GetSlot(time.Now().Add(-min(wait.OverdueDelay, l.schedule.BlockInterval/2)))
+	slot := l.schedule.GetSlot(time.Now().Add(-min(waitrule.OverdueDelay, l.schedule.BlockInterval/2)))
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	if answer, err = send(ctx, gateway); err != nil {

@@ -4,24 +4,21 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
-	"connectrpc.com/connect"
 	"golang.org/x/sync/singleflight"
 
-	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/internal/bootclock"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
-	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // maxTipAge lets a burst of signing share one tip query.
 const maxTipAge = 500 * time.Millisecond
 
-// signingTip is a latest header with the parameters that it proves.
+// signingTip is a latest header with the parameters that it proves. One that serves only forSigning may instead have
+// no header, and the height and parameters for which a quorum of operators has signed.
 type signingTip = latestAnswer[*protocol.LedgerParameters]
 
 // tipPurpose says which evidence a tip needs.
@@ -92,7 +89,7 @@ func (l *Ledger) getRecentTip(ctx context.Context) (signingTip, error) {
 // sign. An overload is the exception: a wallet must not submit unless it can also confirm the result.
 func (l *Ledger) getSigningTip(ctx context.Context) (signingTip, error) {
 	isUsable := func(tip signingTip, err error) bool {
-		return err == nil || (tip.header != nil && errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrOverloaded))
+		return err == nil || (tip.value != nil && errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrOverloaded))
 	}
 	return l.retryTipQuery(ctx, forSigning, isUsable)
 }
@@ -129,7 +126,7 @@ func (l *Ledger) getUsableTip(
 	cached := l.tipCache.latest.Load()
 	if cached != nil && getCallStart(ctx).Before(cached.expiry) && (purpose == forSigning || cached.purpose != forSigning) &&
 		(isUsable(cached.tip, cached.err) || getCallStart(ctx).Before(cached.retryTime)) &&
-		(cached.err != nil || cached.tip.header.Height() >= minimumHeight) {
+		(cached.err != nil || cached.tip.getHeight() >= minimumHeight) {
 		return cached.tip, cached.err
 	}
 	callTime := bootclock.Now()
@@ -147,7 +144,7 @@ func (l *Ledger) getUsableTip(
 			cached = result.Val.(*cachedTip)
 		}
 		// Only a query that began before this call can have missed minimumHeight.
-		if cached.err != nil || cached.tip.header.Height() >= minimumHeight || !cached.queryTime.Before(callTime) {
+		if cached.err != nil || cached.tip.getHeight() >= minimumHeight || !cached.queryTime.Before(callTime) {
 			return cached.tip, cached.err
 		}
 	}
@@ -180,7 +177,11 @@ func (l *Ledger) queryCacheEntry(ctx context.Context, purpose tipPurpose) *cache
 	if purpose == forResult && tip.header.Trailer.Version() != protocol.Version1 {
 		l.tipCache.provenParameters.Store(tip.value)
 	}
-	return &cachedTip{tip: tip, purpose: purpose, queryTime: start, expiry: bootclock.Now().Add(l.getMaxTipAge())}
+	return l.newCachedTip(tip, purpose, start)
+}
+
+func (l *Ledger) newCachedTip(tip signingTip, purpose tipPurpose, queryTime bootclock.Time) *cachedTip {
+	return &cachedTip{tip: tip, purpose: purpose, queryTime: queryTime, expiry: bootclock.Now().Add(l.getMaxTipAge())}
 }
 
 // querySigningTip gives the result of queryLatest with one proof instead of a quorum's. The rest of the quorum
@@ -192,7 +193,10 @@ func (l *Ledger) querySigningTip(ctx context.Context, purpose tipPurpose) (tip s
 	requestClaim := l.newClaimRequest(cutoff)
 	prover := l.pool.ListInOrder(nil)[0]
 	send := func(ctx context.Context, endpoint *Endpoint) (signingTip, error) {
-		if endpoint == prover || (purpose == forSigning && endpoint.IsGateway()) {
+		if purpose == forSigning && endpoint.IsGateway() {
+			return l.requestConfirmedTip(ctx, endpoint, cutoff)
+		}
+		if endpoint == prover {
 			return requestProof(ctx, endpoint)
 		}
 		_, err := requestClaim(ctx, endpoint)
@@ -204,7 +208,7 @@ func (l *Ledger) querySigningTip(ctx context.Context, purpose tipPurpose) (tip s
 	}
 	err = collectQuorum(ctx, l, action, send, func(endpoint *Endpoint, answer signingTip) quorumAction {
 		l.pool.Prefer(endpoint) // The submission and its copy then use these connections.
-		if answer.header != nil {
+		if answer.value != nil {
 			tip = answer
 		}
 		if purpose == forSigning && answer.hasRelayedQuorum {
@@ -234,84 +238,4 @@ func (l *Ledger) querySigningTip(ctx context.Context, purpose tipPurpose) (tip s
 	}
 	tip, err = queryLatest(ctx, l, requestProof)
 	return tip, forResult, err
-}
-
-func (l *Ledger) newSigningTipRequest(cutoff bootclock.Time) request[signingTip] {
-	return func(ctx context.Context, endpoint *Endpoint) (signingTip, error) {
-		answer, err := l.downloadTip(ctx, endpoint, cutoff)
-		if err != nil {
-			return signingTip{}, err
-		}
-		tip, err := newLatestAnswer[*protocol.LedgerParameters](ctx, l, endpoint, answer.requestTime, answer.GetHeader())
-		if err != nil {
-			return tip, err
-		}
-		if tip.header.Trailer.Version() == protocol.Version1 {
-			tip.value = l.config.buildParameters()
-			return tip, nil
-		}
-		tip.hasRelayedQuorum = l.hasRelayedQuorum(endpoint, tip.header, answer.confirmations)
-		tip.provesPaymentIDs = l.provesPaymentIDs(tip.header, answer.LedgerTip)
-		if tip.value, err = protocol.DecodeLedgerParameters(answer.GetParameters()); err != nil {
-			return tip, err
-		}
-		entry := lightclient.Entry{Key: protocol.BuildParametersKey(), Value: answer.GetParameters()}
-		return tip, lightclient.VerifyEntry(tip.header.Trailer.ProtocolRoot, entry, answer.GetParametersProof())
-	}
-}
-
-// tipAnswer is an endpoint's unverified tip.
-type tipAnswer struct {
-	*proofrelayv1.LedgerTip
-	requestTime bootclock.Time
-	// confirmations have valid signatures, and any age.
-	confirmations operatorConfirmations
-}
-
-func (l *Ledger) downloadTip(ctx context.Context, endpoint *Endpoint, cutoff bootclock.Time) (*tipAnswer, error) {
-	if endpoint.IsGateway() {
-		return l.downloadGatewayTip(ctx, endpoint, cutoff, false)
-	}
-	requestTime := bootclock.Now()
-	answer, err := getStateProofMethod.callAt(ctx, endpoint, &proofrelayv1.GetStateProofRequest{Key: protocol.BuildParametersKey()})
-	tip := &proofrelayv1.LedgerTip{Header: answer.GetHeader(), Parameters: answer.GetValue(), ParametersProof: answer.GetProof()}
-	return &tipAnswer{LedgerTip: tip, requestTime: requestTime}, err
-}
-
-// downloadGatewayTip returns a tip that was requested since cutoff. One request serves both ledgers.
-func (l *Ledger) downloadGatewayTip(
-	ctx context.Context, gateway *Endpoint, cutoff bootclock.Time, omitProofs bool,
-) (*tipAnswer, error) {
-	prefetched := gateway.prefetchedTip.Swap(nil)
-	if prefetched != nil && !prefetched.requestTime.Before(cutoff) && (omitProofs || len(prefetched.GetHeader()) > 0) {
-		return prefetched, nil
-	}
-	requestTime := bootclock.Now()
-	query := &proofrelayv1.GetTipsRequest{OmitProofs: omitProofs}
-	if !omitProofs && l.needsUpgradeProof.Load() {
-		query.UpgradeLedgerId = l.ID()
-	}
-	answer, err := gateway.getTips(ctx, query)
-	if err != nil {
-		return nil, err
-	}
-	confirmations := l.verifyConfirmations(answer.GetConfirmations(), protocol.ComputeMerkleRoot(nil))
-	findTip := func(ledger *Ledger) *tipAnswer {
-		index := slices.IndexFunc(answer.GetTips(), func(tip *proofrelayv1.LedgerTip) bool { return tip.GetLedgerId() == ledger.ID() })
-		if index < 0 {
-			return nil
-		}
-		return &tipAnswer{LedgerTip: answer.GetTips()[index], requestTime: requestTime, confirmations: confirmations}
-	}
-	if other := findTip(l.counterparty); other != nil {
-		gateway.sibling.prefetchedTip.Store(other)
-		if !omitProofs {
-			l.counterparty.pool.Prefer(gateway.sibling)
-		}
-	}
-	if tip := findTip(l); tip != nil {
-		return tip, nil
-	}
-	return nil, connect.NewWireError(connect.CodeUnavailable, fmt.Errorf("the gateway is not current on ledger %s",
-		l.ID()))
 }

@@ -73,6 +73,9 @@ func (l *Ledger) checkSigningWithIDs(ctx context.Context) error {
 		return err
 	}
 	l.needsUpgradeProof.Store(false)
+	if tip.header == nil {
+		return l.CheckPaymentIDs(ctx) // The tip is from a query that began before needsUpgradeProof was set.
+	}
 	if !tip.provesPaymentIDs {
 		if proof := getProof(); proof.header == nil || proof.header.ValidatorsHash() != tip.header.ValidatorsHash() ||
 			l.checkActivation(StateEntry{Height: proof.header.Height(), Value: proof.value.encoded}) != nil {

@@ -8,9 +8,9 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/proofrelay/proofrelay/client/internal/wait"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/internal/parallel"
+	"github.com/proofrelay/proofrelay/internal/waitrule"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -122,7 +122,7 @@ func (loop *PaymentLoop) selectPayments(payments []*payment, until State, steps 
 func (loop *PaymentLoop) getTipHeight() uint64 {
 	height := max(loop.ledger.tracker.GetVerifiedHeight(), 1)
 	if cached := loop.ledger.tipCache.latest.Load(); cached != nil && cached.err == nil {
-		height = max(height, cached.tip.header.Height())
+		height = max(height, cached.tip.getHeight())
 	}
 	return height
 }
@@ -226,7 +226,7 @@ func (loop *PaymentLoop) waitForNextBlock(ctx context.Context, payments []*payme
 			knownHeights[awaited] = height
 		}
 	}
-	waitCtx, cancel := context.WithTimeout(ctx, 2*max(source.schedule.BlockInterval, destination.schedule.BlockInterval)+wait.OverdueDelay)
+	waitCtx, cancel := context.WithTimeout(ctx, 2*max(source.schedule.BlockInterval, destination.schedule.BlockInterval)+waitrule.OverdueDelay)
 	defer cancel()
 	results := make(chan error, len(knownHeights))
 	for awaited, height := range knownHeights {

@@ -138,7 +138,15 @@ func (l *Ledger) GetSigningNetworkID(ctx context.Context) (protocol.Hash, error)
 	if err != nil {
 		return protocol.Hash{}, err
 	}
-	return tip.header.Trailer.NetworkID, nil
+	return l.getNetworkIDAt(tip), nil
+}
+
+// getNetworkIDAt returns zero at protocol version 1, for which no tip lacks its header.
+func (l *Ledger) getNetworkIDAt(tip signingTip) protocol.Hash {
+	if tip.header == nil {
+		return l.identity.NetworkID
+	}
+	return tip.header.Trailer.NetworkID
 }
 
 func (l *Ledger) buildTransaction(
@@ -162,21 +170,21 @@ func (l *Ledger) buildTransaction(
 	if err != nil {
 		return nil, err
 	}
-	isVersion1 := tip.header.Trailer.Version() == protocol.Version1
+	isVersion1 := tip.header != nil && tip.header.Trailer.Version() == protocol.Version1
 	if isVersion1 && (operation.Kind() == protocol.OperationCloseChannel || fields.sequence != nil) {
 		return nil, l.newUpgradeRequiredError("closing a channel or using an account sequence")
 	}
 	transaction := &protocol.Transaction{
-		NetworkID:        tip.header.Trailer.NetworkID,
+		NetworkID:        l.getNetworkIDAt(tip),
 		LedgerID:         l.ID(),
 		Multisig:         fields.multisig,
 		PaymentID:        fields.paymentID,
 		Nonce:            protocol.GenerateNonce(),
-		ValidUntilHeight: tip.header.Height() + blockCount,
+		ValidUntilHeight: tip.getHeight() + blockCount,
 		Operation:        operation,
 	}
 	if fields.sequence != nil {
-		transaction.Sequence = &protocol.AccountSequence{Number: *fields.sequence, ValidFromHeight: tip.header.Height()}
+		transaction.Sequence = &protocol.AccountSequence{Number: *fields.sequence, ValidFromHeight: tip.getHeight()}
 	}
 	if !fields.confirmUnusual {
 		if err := l.checkUnusualAt(ctx, tip.value, transaction); err != nil {

@@ -53,7 +53,7 @@ func (l *Ledger) estimateHeight(ctx context.Context) (uint64, error) {
 	var known Milestone
 	switch tip, err := l.getCachedTip(ctx); {
 	case err == nil:
-		return tip.header.Height(), nil
+		return tip.getHeight(), nil
 	case !errors.Is(err, ErrUnavailable):
 		return 0, err
 	case tip.header != nil:
@@ -65,7 +65,8 @@ func (l *Ledger) estimateHeight(ctx context.Context) (uint64, error) {
 	}
 	slot := max(l.schedule.GetSlot(time.Now()), l.schedule.GetSlot(known.Time))
 	// A clock that is behind would shorten the timeout.
-	if sourceTip, err := l.counterparty.getCachedTip(ctx); err == nil {
+	// A tip without a header has shown that the clock is right.
+	if sourceTip, err := l.counterparty.getCachedTip(ctx); err == nil && sourceTip.header != nil {
 		slot = max(slot, l.schedule.GetSlot(sourceTip.header.CommitTime()))
 	}
 	return min(slot, known.Height+slot-l.schedule.GetSlot(known.Time)), nil
@@ -77,7 +78,7 @@ func (l *Ledger) queryClientHeight(ctx context.Context) (_ Milestone, clientHeig
 	if err != nil {
 		return Milestone{}, 0, err
 	}
-	header, summary, err := l.getSummaryAt(ctx, tip.header.Height())
+	header, summary, err := l.getSummaryAt(ctx, tip.getHeight())
 	if err != nil {
 		return Milestone{}, 0, err
 	}

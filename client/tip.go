@@ -9,10 +9,10 @@ import (
 	"time"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
-	"github.com/proofrelay/proofrelay/client/internal/wait"
 	"github.com/proofrelay/proofrelay/internal/bootclock"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/internal/trust"
+	"github.com/proofrelay/proofrelay/internal/waitrule"
 	"github.com/proofrelay/proofrelay/lightclient"
 )
 
@@ -83,8 +83,8 @@ func (l *Ledger) WaitForBlock(ctx context.Context, afterHeight uint64) (*lightcl
 // getNextBlockTiming hedges a long poll only once the block of the next slot is overdue.
 func (l *Ledger) getNextBlockTiming() endpoints.Timing {
 	return endpoints.Timing{
-		PollDuration: time.Until(wait.GetNextSlotTime(l.schedule, time.Now())),
-		HedgeDelay:   wait.OverdueDelay,
+		PollDuration: time.Until(waitrule.GetNextSlotTime(l.schedule, time.Now())),
+		HedgeDelay:   waitrule.OverdueDelay,
 		Timeout:      longPollDuration + 4*requestTimeout,
 	}
 }

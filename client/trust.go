@@ -96,6 +96,7 @@ func (l *Ledger) verifySignatures(ctx context.Context, endpoint *Endpoint, encod
 func (l *Ledger) confirmHeader(
 	ctx context.Context, endpoint *Endpoint, header *lightclient.Header, cutoff bootclock.Time,
 ) error {
+	l.confirmThroughGateway(ctx, endpoint, cutoff)
 	current, err := l.confirmSigningState(ctx, cutoff)
 	switch {
 	case err != nil:
@@ -166,7 +167,7 @@ func (l *Ledger) newClaimRequest(cutoff bootclock.Time) request[struct{}] {
 		case isCounted:
 		case endpoint.IsGateway():
 			var answer *tipAnswer
-			if answer, err = l.downloadGatewayTip(ctx, endpoint, cutoff, true); err == nil {
+			if answer, err = l.downloadGatewayTip(ctx, endpoint, cutoff, &proofrelayv1.GetTipsRequest{OmitProofs: true}); err == nil {
 				l.tracker.RecordClaim(endpoint.party, trust.ConvertTip(answer.LedgerTip, answer.requestTime))
 			}
 		default:

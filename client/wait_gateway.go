@@ -7,8 +7,8 @@ import (
 	"fmt"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
-	"github.com/proofrelay/proofrelay/client/internal/wait"
-	"github.com/proofrelay/proofrelay/internal/bootclock"
+	"github.com/proofrelay/proofrelay/internal/trust"
+	"github.com/proofrelay/proofrelay/internal/waitrule"
 )
 
 var errWatchEnded = errors.New("the watch ended before the awaited state")
@@ -19,100 +19,123 @@ var streamStates = map[State]proofrelayv1.TransactionState{
 	StateCredited:     proofrelayv1.TransactionState_TRANSACTION_STATE_CREDITED,
 }
 
-func (w *waiter) watchGateway(ctx context.Context, gateway *Endpoint, isReplacement bool, observer watchObserver) error {
-	if isReplacement {
-		needsQuery, err := w.probeGateway(ctx, gateway)
-		if err != nil {
-			return w.ledger.suspendWatched(gateway, err)
-		}
-		observer.ReportAnswer(needsQuery)
+// gatewayWatch verifies the messages of one watch at a gateway.
+type gatewayWatch struct {
+	*waiter
+	task    *waitTask
+	request *proofrelayv1.WatchTransactionRequest
+	// challenge has no value once its receipt has arrived, or if none is requested.
+	challenge challenge
+	// latest is the last status that this watch has proven, or else the one at its start.
+	latest *Status
+	// minHeight is what the client had verified, at the start of a probe, of the ledger that decides the next state.
+	minHeight uint64
+}
+
+func (w *waiter) watchGateway(ctx context.Context, task *waitTask) error {
+	watch := &gatewayWatch{waiter: w, task: task, latest: w.status.Load()}
+	if task.isProbe {
+		watch.minHeight = w.selectNextLedger(watch.latest).tracker.GetVerifiedHeight()
 	}
-	latest := w.status.Load()
-	request := w.buildWatchRequest(latest)
-	challengeTime := w.addChallenge(request)
-	hasReceipt := false
-	err := gateway.watchTransaction(ctx, request, func(update *proofrelayv1.WatchTransactionResponse) error {
-		if receipt := update.GetReceipt(); receipt != nil && !hasReceipt {
-			hasReceipt = true
-			w.recordReceipt(ctx, gateway, request, challengeTime, receipt)
-		}
-		w.recordClaim(convertRejection(update.GetRejection()))
-		status, err := w.verifyUpdate(ctx, gateway, update)
-		if status == nil {
-			return err
-		}
-		if status.State == StateAcknowledged {
-			status.Credited = latest.Credited
-			w.ledger.counterparty.addCreditBlock(ctx, batchStatuses{status})
-		}
-		latest = status
-		observer.ReportStatus(status)
-		return nil
+	watch.buildRequest()
+	err := task.endpoint.watchTransaction(ctx, watch.request, func(update *proofrelayv1.WatchTransactionResponse) error {
+		return watch.handleUpdate(ctx, update)
 	})
-	if ctx.Err() != nil || w.getStage(latest) == wait.Done || errors.Is(err, wait.ErrUnproven) {
+	if ctx.Err() != nil || w.getStage(watch.latest) == waitrule.Done || errors.Is(err, errUnproven) {
 		return err
 	}
-	return w.ledger.suspendWatched(gateway, cmp.Or(err, errWatchEnded))
+	return w.ledger.suspendWatched(task.endpoint, cmp.Or(err, errWatchEnded))
 }
 
-// probeGateway asks for the tip that decides the next state, since a watch is silent until it has a new state.
-func (w *waiter) probeGateway(ctx context.Context, gateway *Endpoint) (needsQuery bool, err error) {
-	status := w.status.Load()
-	if w.getStage(status) == wait.AwaitingCredit {
-		gateway = gateway.sibling
+func (g *gatewayWatch) buildRequest() {
+	config := &g.task.runner.config
+	g.request = &proofrelayv1.WatchTransactionRequest{
+		LedgerId:       g.ledger.ID(),
+		KnownState:     streamStates[g.latest.State],
+		Until:          streamStates[g.options.Until],
+		ExplainAfterMs: new(uint32(g.task.explainDelay.Milliseconds())),
 	}
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	ledger := w.selectNextLedger(status)
-	verifiedHeight := ledger.tracker.GetVerifiedHeight()
-	tip, err := ledger.downloadGatewayTip(ctx, gateway, bootclock.Now(), true)
-	if err == nil && tip.GetHeight() < verifiedHeight {
-		// The answer of a stale gateway must not end the watch at one that is merely late.
-		err = fmt.Errorf("height is %d, expected at least the verified %d", tip.GetHeight(), verifiedHeight)
-	}
-	return err == nil && w.isPastLastHeight(status, tip.GetHeight()), err
-}
-
-func (w *waiter) buildWatchRequest(known *Status) *proofrelayv1.WatchTransactionRequest {
-	request := &proofrelayv1.WatchTransactionRequest{
-		LedgerId:   w.ledger.ID(),
-		KnownState: streamStates[known.State],
-		Until:      streamStates[w.options.Until],
-	}
-	if w.options.OnProgress == nil {
+	if config.DefersSaved && !g.task.isProbe {
+		g.request.KnownState = proofrelayv1.TransactionState_TRANSACTION_STATE_SAVED
+	} else if g.options.OnProgress == nil {
 		// Nobody would see StatePending, so its message is saved.
-		request.KnownState = max(request.KnownState, proofrelayv1.TransactionState_TRANSACTION_STATE_PENDING)
+		g.request.KnownState = max(g.request.GetKnownState(), proofrelayv1.TransactionState_TRANSACTION_STATE_PENDING)
 	}
-	if w.signed != nil && known.Included.Height == 0 {
-		request.Transaction = w.signed
-		return request
+	if g.signed == nil || g.latest.Included.Height != 0 {
+		query := newAbsenceTally(g.ledger, g.reference).buildQuery()
+		g.request.Id = query.GetId()
+		g.request.FirstValidHeight = query.GetFirstValidHeight()
+		g.request.ValidUntilHeight = query.GetValidUntilHeight()
+		return
 	}
-	query := newAbsenceTally(w.ledger, w.reference).buildQuery()
-	request.Id = query.GetId()
-	request.FirstValidHeight = query.GetFirstValidHeight()
-	request.ValidUntilHeight = query.GetValidUntilHeight()
-	return request
+	if g.request.Transaction = g.signed; config.ExpectsReceipt {
+		g.challenge = drawChallenge()
+		g.request.Challenge = g.challenge.value
+	}
+}
+
+func (g *gatewayWatch) handleUpdate(ctx context.Context, update *proofrelayv1.WatchTransactionResponse) error {
+	if update.GetReceipt() != nil && g.challenge.value != nil {
+		g.handleReceipt(ctx, update.GetReceipt())
+	}
+	g.recordClaim(convertRejection(update.GetRejection()))
+	status, err := g.verifyUpdate(ctx, update)
+	if err != nil {
+		return err
+	}
+	if status != nil {
+		if status.State == StateAcknowledged {
+			status.Credited = g.latest.Credited
+			g.ledger.counterparty.addCreditBlock(ctx, batchStatuses{status})
+		}
+		if g.getStage(status) != g.getStage(g.latest) {
+			g.minHeight = 0
+		}
+		g.latest = status
+		g.task.sendStatus(status)
+	}
+	if update.GetEvidence() != nil {
+		return g.handleEvidence(ctx, update)
+	}
+	return nil
+}
+
+// handleReceipt treats an invalid receipt like none.
+func (g *gatewayWatch) handleReceipt(ctx context.Context, receipt *proofrelayv1.SubmissionReceipt) {
+	gateway := g.task.endpoint
+	root, isValid := computeReceiptRoot(receipt, trust.HashSubmission(&proofrelayv1.ForwardedSubmission{
+		LedgerId: g.ledger.ID(), Transaction: g.signed, Challenge: g.challenge.value,
+	}))
+	g.challenge.value = nil
+	if !isValid || !g.ledger.recordReceipt(gateway, receipt, root, g.challenge.drawTime) {
+		return
+	}
+	g.task.sendEvent(waitrule.Event{Kind: waitrule.EventReceipt})
+	if g.task.runner.config.DefersSaved && g.latest.Included.Height == 0 {
+		g.task.sendStatus(&Status{ID: g.reference.ID, State: StatePending})
+	}
+	// The gateway's own claims complete the quorum. A wallet that has just signed has them, and sends no request.
+	_, _ = g.ledger.newClaimRequest(getReuseCutoff())(ctx, gateway)
+	_, _ = g.ledger.counterparty.newClaimRequest(getReuseCutoff())(ctx, gateway.sibling)
 }
 
 // verifyUpdate returns nil if update has no state.
-func (w *waiter) verifyUpdate(
-	ctx context.Context, gateway *Endpoint, update *proofrelayv1.WatchTransactionResponse,
-) (*Status, error) {
+func (g *gatewayWatch) verifyUpdate(ctx context.Context, update *proofrelayv1.WatchTransactionResponse) (*Status, error) {
 	switch {
 	case update.GetState() < proofrelayv1.TransactionState_TRANSACTION_STATE_PENDING:
 		return nil, nil
 	case update.GetState() == proofrelayv1.TransactionState_TRANSACTION_STATE_PENDING:
-		return &Status{ID: w.reference.ID, State: StatePending, LastFailure: convertRejection(update.GetRejection())}, nil
+		return &Status{ID: g.reference.ID, State: StatePending, LastFailure: convertRejection(update.GetRejection())}, nil
 	case len(update.GetProof()) == 0:
 		// It is a rejection, a non-inclusion or the result of a version 1 block.
-		return nil, wait.ErrUnproven
+		return nil, errUnproven
 	}
-	proven, err := w.ledger.verifyTransferProof(ctx, gateway, w.reference.ID, joinProofs(update))
+	proven, err := g.ledger.verifyTransferProof(ctx, g.task.endpoint, g.reference.ID, joinProofs(update))
 	if errors.Is(err, ErrUnavailable) {
-		return nil, wait.ErrUnconfirmed
+		return nil, fmt.Errorf("%w: %s", errUnconfirmed, err.Error())
 	}
 	if err != nil {
 		return nil, err
 	}
-	return w.ledger.newProvenStatus(proven.ProvenTransfer), nil
+	return g.ledger.newProvenStatus(proven.ProvenTransfer), nil
 }

@@ -5,14 +5,14 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/proofrelay/proofrelay/client/internal/wait"
+	"github.com/proofrelay/proofrelay/internal/waitrule"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// Query implements wait.Transaction. Only a quorum can explain a lack of progress, since that has no proof.
-func (w *waiter) Query(ctx context.Context) (*Status, error) {
+// queryQuorumStatus returns the status that a quorum gives. An error ends the wait.
+func (w *waiter) queryQuorumStatus(ctx context.Context) (*Status, error) {
 	status, err := w.queryOwnLedger(ctx)
-	if err != nil || w.getStage(status) != wait.AwaitingInclusion || w.reference.LedgerID() != "" {
+	if err != nil || w.getStage(status) != waitrule.AwaitingInclusion || w.reference.LedgerID() != "" {
 		return status, err
 	}
 	// One endpoint's false StatePending may have led FindStatus, and so the caller, to this ledger.
@@ -25,10 +25,10 @@ func (w *waiter) Query(ctx context.Context) (*Status, error) {
 
 func (w *waiter) queryOwnLedger(ctx context.Context) (*Status, error) {
 	status, err := w.queryStatus(ctx)
-	if err == nil && w.getStage(status) == wait.AwaitingInclusion {
+	if err == nil && w.getStage(status) == waitrule.AwaitingInclusion {
 		status, err = w.checkExpiry(ctx, status)
 	}
-	if errors.Is(err, ErrUnavailable) || w.getStage(status) == wait.Done {
+	if errors.Is(err, ErrUnavailable) || w.getStage(status) == waitrule.Done {
 		return status, nil
 	}
 	return status, err
@@ -62,7 +62,7 @@ func (w *waiter) queryStatus(ctx context.Context) (*Status, error) {
 		return known, &replacedError{status}
 	case status.isOutcomeLost():
 		return status, status.Cause
-	case w.getStage(status) != wait.AwaitingInclusion || protocol.GetRejectionCode(submitErr) == protocol.CodeExpired:
+	case w.getStage(status) != waitrule.AwaitingInclusion || protocol.GetRejectionCode(submitErr) == protocol.CodeExpired:
 		return status, nil
 	case status.Cause != nil && mayFollowExecution(submitErr) && !w.hasUnusedSequence(ctx):
 		return status, status.Cause
@@ -117,7 +117,7 @@ func (w *waiter) checkExpiry(ctx context.Context, status *Status) (*Status, erro
 	}
 	// The status must be from after the expiry, or it could miss an inclusion in the last block.
 	switch status, err = w.queryStatus(ctx); {
-	case err != nil || w.getStage(status) != wait.AwaitingInclusion:
+	case err != nil || w.getStage(status) != waitrule.AwaitingInclusion:
 		return status, err
 	case status.HistoryIncomplete:
 		return status, status.Cause

@@ -5,24 +5,25 @@ import (
 	"slices"
 	"time"
 
-	"github.com/proofrelay/proofrelay/client/internal/wait"
+	"github.com/proofrelay/proofrelay/internal/waitrule"
 )
 
 // watchValidator submits the transaction unless it is included, and long-polls for each next state. It never fails
 // over: during an outage, each attempt would then ask every endpoint.
-func (w *waiter) watchValidator(ctx context.Context, validator *Endpoint, isReplacement bool, observer watchObserver) error {
+func (w *waiter) watchValidator(ctx context.Context, watch *waitTask) error {
+	validator := watch.endpoint
 	known := w.status.Load()
-	var needsQuery bool
+	var isPastLastHeight bool
 	var err error
 	if known.Included.Height == 0 && w.signed != nil {
 		known = &Status{ID: w.reference.ID, State: StatePending}
 		var rejections []error
 		if rejections, err = callValidator(ctx, w.ledger, validator, newSubmitRequest([][]byte{w.signed})); err == nil && rejections[0] != nil {
 			w.recordClaim(rejections[0])
-			err = wait.ErrUnproven
+			err = errUnproven
 		}
-	} else if isReplacement {
-		needsQuery, err = callValidator(ctx, w.selectNextLedger(known), validator, func(ctx context.Context, endpoint *Endpoint) (bool, error) {
+	} else if watch.isProbe {
+		isPastLastHeight, err = callValidator(ctx, w.selectNextLedger(known), validator, func(ctx context.Context, endpoint *Endpoint) (bool, error) {
 			tip, err := downloadHeader(ctx, endpoint, 0)
 			return err == nil && w.isPastLastHeight(known, tip.Height()), err
 		})
@@ -30,31 +31,31 @@ func (w *waiter) watchValidator(ctx context.Context, validator *Endpoint, isRepl
 	if err != nil {
 		return err
 	}
-	if isReplacement {
-		observer.ReportAnswer(needsQuery)
+	if watch.isProbe {
+		watch.sendEvent(waitrule.Event{Kind: waitrule.EventAnswer, IsValidator: true, IsPastLastHeight: isPastLastHeight})
 	}
-	observer.ReportStatus(known)
-	return w.pollStates(ctx, validator, known, observer)
+	watch.sendStatus(known)
+	return w.pollStates(ctx, watch, known)
 }
 
-func (w *waiter) pollStates(ctx context.Context, validator *Endpoint, known *Status, observer watchObserver) error {
-	for w.getStage(known) != wait.Done {
+func (w *waiter) pollStates(ctx context.Context, watch *waitTask, known *Status) error {
+	for w.getStage(known) != waitrule.Done {
 		poll := w.pollOutcome
 		if known.Included.Height == 0 {
 			poll = w.pollInclusion
-		} else if known.Ordered && w.getStage(known) == wait.AwaitingCredit {
+		} else if known.Ordered && w.getStage(known) == waitrule.AwaitingCredit {
 			poll = w.pollOrderedOutcome
 		}
 		start := time.Now()
-		switch status, err := poll(ctx, validator, known); {
+		switch status, err := poll(ctx, watch.endpoint, known); {
 		case err != nil:
 			return err
 		case w.getStage(status) != w.getStage(known):
-			observer.ReportStatus(status)
+			watch.sendStatus(status)
 			known = status
 		case time.Since(start) < longPollDuration/2:
 			// A poll also ends early if the transfer is declined or has timed out.
-			return wait.ErrUnproven
+			return errUnproven
 		}
 	}
 	return nil
@@ -94,7 +95,7 @@ func (w *waiter) pollInclusion(ctx context.Context, validator *Endpoint, known *
 	switch status := search.proven[w.reference.ID].Load(); {
 	case status == nil:
 		return known, err
-	case w.getStage(status) != wait.Done && (w.initialHeight == 0 || status.Included.Height <= w.initialHeight):
+	case w.getStage(status) != waitrule.Done && (w.initialHeight == 0 || status.Included.Height <= w.initialHeight):
 		// A transfer from before the wait may have any outcome by now.
 		return status, w.ledger.refreshBatch(ctx, batchStatuses{status})
 	default:

@@ -134,6 +134,19 @@ func (p *Pool[E]) Demote(endpoint E) {
 	p.moveToEnd(endpoint)
 }
 
+// DemoteGroup moves the group of endpoint to the end of a stable order, and endpoint to the end of that. It needs
+// Options.GetGroup.
+func (p *Pool[E]) DemoteGroup(endpoint E) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, member := range slices.Clone(p.members) {
+		if p.options.GetGroup(member.endpoint) == p.options.GetGroup(endpoint) {
+			p.moveToEnd(member.endpoint)
+		}
+	}
+	p.moveToEnd(endpoint)
+}
+
 func (p *Pool[E]) moveToEnd(endpoint E) *member[E] {
 	index := p.findIndex(endpoint)
 	moved := p.members[index]

@@ -40,6 +40,11 @@ func HashSubmission(submission *proofrelayv1.ForwardedSubmission) protocol.Hash 
 	return protocol.HashLeaf(protocol.AppendBytes(leaf, submission.GetTransaction()))
 }
 
+// ComputeChallengeBatchRoot returns the root of the batch with which operators answer the challenges under challengeRoot.
+func ComputeChallengeBatchRoot(challengeRoot protocol.Hash) protocol.Hash {
+	return protocol.ComputeMerkleRoot([]protocol.Hash{HashSubmission(&proofrelayv1.ForwardedSubmission{Challenge: challengeRoot[:]})})
+}
+
 // BatchIdentity is the part of a confirmation's signed bytes that its verifier supplies.
 type BatchIdentity struct {
 	NetworkID protocol.Hash
@@ -76,12 +81,25 @@ func (b BatchIdentity) SignConfirmation(key protocol.PrivateKey, tips []*proofre
 func (b BatchIdentity) VerifyConfirmation(
 	confirmation *Confirmation, operatorIndexes map[protocol.PublicKey]int,
 ) (signer Party, isValid bool) {
+	return b.verifyWith(protocol.PublicKey.Verify, confirmation, operatorIndexes)
+}
+
+// VerifySharedConfirmation is VerifyConfirmation for one that many wallets get, whose signature cache checks only once.
+func (b BatchIdentity) VerifySharedConfirmation(
+	cache *HeaderCache, confirmation *Confirmation, operatorIndexes map[protocol.PublicKey]int,
+) (signer Party, isValid bool) {
+	return b.verifyWith(cache.verifySignature, confirmation, operatorIndexes)
+}
+
+func (b BatchIdentity) verifyWith(
+	verify func(protocol.PublicKey, []byte, protocol.Signature) bool, confirmation *Confirmation, operatorIndexes map[protocol.PublicKey]int,
+) (signer Party, isValid bool) {
 	if len(confirmation.GetPublicKey()) != protocol.PublicKeySize || len(confirmation.GetSignature()) != protocol.SignatureSize {
 		return Party{}, false
 	}
 	key := protocol.PublicKey(confirmation.GetPublicKey())
 	index, isPinned := operatorIndexes[key]
-	isValid = isPinned && key.Verify(b.buildSignedBytes(confirmation), protocol.Signature(confirmation.GetSignature()))
+	isValid = isPinned && verify(key, b.buildSignedBytes(confirmation), protocol.Signature(confirmation.GetSignature()))
 	return Party{IsOperator: true, Index: index}, isValid
 }
 

@@ -16,6 +16,14 @@ const headerCacheCapacity = 1024
 // on no client's network file or endpoints: each client still decides by itself whether it trusts that set.
 type HeaderCache struct {
 	entries *lru.Cache[headerCacheKey, *signedHeader]
+	// signatures has the valid ones of gateway operators.
+	signatures *lru.Cache[signatureKey, struct{}]
+}
+
+type signatureKey struct {
+	signer    protocol.PublicKey
+	digest    protocol.Hash
+	signature protocol.Signature
 }
 
 type headerCacheKey struct {
@@ -26,7 +34,20 @@ type headerCacheKey struct {
 // NewHeaderCache returns an empty cache of bounded size.
 func NewHeaderCache() *HeaderCache {
 	entries, _ := lru.New[headerCacheKey, *signedHeader](headerCacheCapacity) // The capacity is valid.
-	return &HeaderCache{entries: entries}
+	signatures, _ := lru.New[signatureKey, struct{}](headerCacheCapacity)
+	return &HeaderCache{entries: entries, signatures: signatures}
+}
+
+func (c *HeaderCache) verifySignature(signer protocol.PublicKey, message []byte, signature protocol.Signature) bool {
+	key := signatureKey{signer: signer, digest: protocol.HashBytes(message), signature: signature}
+	if c.signatures.Contains(key) {
+		return true
+	}
+	isValid := signer.Verify(message, signature)
+	if isValid {
+		c.signatures.Add(key, struct{}{})
+	}
+	return isValid
 }
 
 // signedHeader is a decoded header whose signatures are checked at most once.

@@ -1,4 +1,3 @@
-// Package waitrule decides when a waiting wallet asks another endpoint. It reads no network and no clock.
 package waitrule
 
 import (

@@ -100,17 +100,19 @@ func (s *Socket) Stream(
 	}
 }
 
-// encodeInURL returns the query string with which the gateway answers request in the handshake, or "".
+// encodeInURL returns the query parameters with which the gateway answers request in the handshake, or "".
 func encodeInURL(request *proofrelayv1.WalletRequest) string {
-	switch {
-	case request.GetRequestId() != 0 || request.GetGetTips() == nil:
+	switch query := request.GetGetTips(); {
+	case request.GetRequestId() != 0 || query == nil || len(query.GetChallenge()) > 0 || query.GetProofLedgerId() != "":
 		return ""
-	case request.GetGetTips().GetOmitProofs():
-		return "?tips=claims"
-	case request.GetGetTips().GetUpgradeLedgerId() != "":
-		return "?tips=proofs&upgrade=" + url.QueryEscape(request.GetGetTips().GetUpgradeLedgerId())
+	case query.GetOmitProofs():
+		return "&tips=claims"
+	case query.GetUpgradeLedgerId() != "":
+		return "&tips=proofs&upgrade=" + url.QueryEscape(query.GetUpgradeLedgerId())
+	case query.GetAcceptConfirmations():
+		return "&tips=confirmed"
 	default:
-		return "?tips=proofs"
+		return "&tips=proofs"
 	}
 }
 
@@ -120,7 +122,7 @@ func (s *Socket) addRequest(request *proofrelayv1.WalletRequest, responses chan 
 	if s.session == nil {
 		s.session = &session{opened: make(chan struct{}), requests: make(map[uint32]chan *proofrelayv1.WalletResponse)}
 		s.session.ctx, s.session.cancel = context.WithCancelCause(context.Background())
-		go s.runSession(s.session, s.GatewayURL+"/v1/wallet"+encodeInURL(request))
+		go s.runSession(s.session, s.GatewayURL+"/v1/wallet?headers=slots"+encodeInURL(request))
 	}
 	request.RequestId = s.session.nextRequestID
 	s.session.nextRequestID++
@@ -172,9 +174,13 @@ func (s *Socket) runSession(current *session, url string) {
 		s.mutex.Unlock()
 		close(current.opened)
 	}
+	var slots headerSlots
 	for err == nil {
 		response := new(proofrelayv1.WalletResponse)
 		if err = connection.readMessage(response); err == nil {
+			err = slots.expandResponse(response)
+		}
+		if err == nil {
 			err = s.deliverResponse(current, response)
 		}
 	}

@@ -11,7 +11,7 @@ import { type Transaction, UnprovenError, WaitRunner } from "../src/wait-rule.ts
 import { runOnMockClock } from "./clock.ts";
 import { REPOSITORY_ROOT } from "./harness.ts";
 
-const { cases } = JSON.parse(readFileSync(join(REPOSITORY_ROOT, "client/internal/wait/testdata/cases.json"), "utf8")) as {
+const { cases } = JSON.parse(readFileSync(join(REPOSITORY_ROOT, "sdk/typescript/test/wait-cases.json"), "utf8")) as {
   cases: { name: string; validators?: boolean; slow_source?: boolean; start_ms: number; end_ms: number; query_failure_ms?: number; silence_ms?: number; watches: string[][]; expected: string[] }[];
 };
 const timing = { source: { genesisTimeMs: 0, blockIntervalMs: 2000 }, destination: { genesisTimeMs: 0, blockIntervalMs: 12_000 }, resendDurationMs: 5000 };

@@ -1,0 +1,113 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/endpoints"
+	"github.com/proofrelay/proofrelay/internal/waitrule"
+)
+
+// pingTimeout is the longest with which a wallet leaves a silent endpoint within 5 s of a slot.
+const pingTimeout = 3 * time.Second
+
+// selectProbeEndpoint prefers another operator to another process of the same one, and any working gateway to a
+// validator. Repeated calls reach each operator in turn. primary may be nil.
+func (w *waiter) selectProbeEndpoint(previous *Endpoint, primary *waitTask) *Endpoint {
+	pool := w.ledger.pool
+	pool.DemoteGroup(previous)
+	if polled := w.selectNextLedger(w.status.Load()); polled != w.ledger && !previous.IsGateway() {
+		polled.pool.Demote(polled.getFirstValidator())
+	}
+	// If the transaction is not included, the receiver of the copy may have dropped it too, and is skipped once.
+	suspected, kept := previous, previous
+	if w.status.Load().Included.Height == 0 {
+		suspected = cmp.Or(w.copyReceiver.Swap(nil), previous)
+	}
+	if primary != nil {
+		kept = primary.endpoint
+	}
+	getRank := func(endpoint *Endpoint) int {
+		switch {
+		case endpoint == kept:
+			return 5
+		case endpoint == previous:
+			return 4
+		case !endpoint.IsGateway() || pool.IsSuspended(endpoint):
+			return 3
+		case endpoint.party == previous.party || endpoint.party == kept.party:
+			return 2
+		case endpoint.party == suspected.party:
+			return 1
+		default:
+			return 0
+		}
+	}
+	return slices.MinFunc(pool.ListInOrder(nil), func(left, right *Endpoint) int { return getRank(left) - getRank(right) })
+}
+
+// preferEndpoint makes later requests of both ledgers use the connection of a watch that has proven useful.
+func (l *Ledger) preferEndpoint(endpoint *Endpoint) {
+	if l.pool.Prefer(endpoint); endpoint.IsGateway() {
+		l.counterparty.pool.Prefer(endpoint.sibling)
+	}
+}
+
+// suspendWatched returns the failure of endpoint as the result of a watch.
+func (l *Ledger) suspendWatched(endpoint *Endpoint, err error) error {
+	l.pool.Suspend(endpoint, err)
+	if isOverloadRefusal(endpoint, err) {
+		return fmt.Errorf("%w: %w", errWatchOverloaded, err)
+	}
+	return err
+}
+
+// pingEndpoint reports if the endpoint of watch does not respond in any way. The watch reports a lasting error itself.
+func (w *waiter) pingEndpoint(watch *waitTask) {
+	ctx, cancel := context.WithTimeout(watch.ctx, pingTimeout)
+	defer cancel()
+	switch watched := watch.endpoint; {
+	case !watched.IsGateway():
+		_, _ = downloadHeader(ctx, w.selectNextLedger(w.status.Load()).selectValidator(watched), 0)
+	case watched.socket != nil && watched.socket.IsOpen():
+		watched.socket.Ping(ctx)
+	default:
+		_, _ = watched.getTips(ctx, &proofrelayv1.GetTipsRequest{OmitProofs: true})
+	}
+	if ctx.Err() != nil {
+		watch.sendEvent(waitrule.Event{Kind: waitrule.EventSilence})
+	}
+}
+
+// sendCopy also confirms the validator sets, unless signing has done that. The second connection is then open
+// anyway, whereas a gateway might refuse it when the result arrives.
+func (w *waiter) sendCopy(ctx context.Context, watched *Endpoint) {
+	if w.signed != nil {
+		w.submitToOtherOperator(ctx, watched)
+	}
+	// In an outage of the destination, the retries of its confirmation would ask every endpoint several times.
+	if watched.IsGateway() && w.ledger.confirmCurrentSet(ctx) == nil && !w.ledger.counterparty.hasKnownOutage() {
+		_ = w.ledger.counterparty.confirmCurrentSet(ctx) // Verifying the result tries again.
+	}
+	w.ledger.client.connections.closeSpare(watched)
+}
+
+func (w *waiter) submitToOtherOperator(ctx context.Context, watched *Endpoint) {
+	others := slices.DeleteFunc(w.ledger.pool.ListInOrder(nil), func(other *Endpoint) bool { return other.party == watched.party })
+	timing := smallRequestTiming
+	timing.Budget = w.ledger.retryBudget
+	send := func(ctx context.Context, endpoint *Endpoint) (struct{}, error) {
+		return struct{}{}, endpoint.submitCopy(ctx, w.ledger.ID(), w.signed)
+	}
+	for answer := range endpoints.Ask(ctx, others, timing, send) {
+		// Trying each endpoint of an overloaded ledger would add to its load.
+		if answer.Err == nil || isOverloadRefusal(answer.Endpoint, answer.Err) {
+			w.copyReceiver.Store(answer.Endpoint)
+			return
+		}
+	}
+}

@@ -1,0 +1,91 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/waitrule"
+	"github.com/proofrelay/proofrelay/lightclient"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// maxOrderedEvidenceAge is for how long after its inclusion evidence explains the wait for an ordered transfer. The
+// timeout of an earlier packet refunds it too, and the evidence does not rule that out.
+const maxOrderedEvidenceAge = 2 * time.Minute
+
+// handleEvidence fails if the evidence is forged or stale, so that the answer of such a gateway does not count.
+func (g *gatewayWatch) handleEvidence(ctx context.Context, update *proofrelayv1.WatchTransactionResponse) error {
+	evidence := update.GetEvidence()
+	status := g.latest
+	if known := g.status.Load(); g.getStage(known) > g.getStage(status) {
+		status = known
+		g.minHeight = 0
+	}
+	ledger, gateway, height := g.selectNextLedger(status), g.task.endpoint, update.GetSourceHeight()
+	if ledger != g.ledger {
+		gateway, height = gateway.sibling, update.GetDestinationHeight()
+	}
+	if height < g.minHeight {
+		return fmt.Errorf("height of ledger %s is %d, expected at least the verified %d", ledger.ID(), height, g.minHeight)
+	}
+	answer := waitrule.Event{Kind: waitrule.EventAnswer, IsPastLastHeight: g.isPastLastHeight(status, height)}
+	isOrderedTooLong := ledger != g.ledger && status.Ordered && time.Since(status.Included.Time) > maxOrderedEvidenceAge
+	if evidence.GetLedgerId() != ledger.ID() || len(evidence.GetHeader()) == 0 || isOrderedTooLong {
+		g.task.sendEvent(answer)
+		return nil
+	}
+	// Retired keys can sign this header, which costs only time.
+	header, err := ledger.verifySignatures(ctx, gateway, evidence.GetHeader())
+	if err != nil {
+		return err
+	}
+	event := waitrule.Event{
+		Kind:       waitrule.EventEvidence,
+		BlockTime:  header.CommitTime(),
+		SignedTime: ledger.findStallTime(gateway, header.Height(), ledger.verifyTipConfirmations(evidence.GetConfirmations())),
+	}
+	if ledger != g.ledger {
+		if event.ProvesAbsence, err = verifyNoCredit(status, header, evidence); err != nil {
+			return err
+		}
+	}
+	switch {
+	case !g.isPastLastHeight(status, header.Height()):
+		g.task.sendEvent(event)
+	case event.ProvesAbsence && header.Height() >= status.Packet.TimeoutHeight &&
+		ledger.confirmHeader(ctx, gateway, header, getReuseCutoff()) == nil:
+		g.latest = new(*status)
+		g.latest.DestinationHeight = header.Height()
+		g.latest.Refundable = true
+		g.minHeight = 0
+		g.task.sendStatus(g.latest)
+		return nil
+	}
+	g.task.sendEvent(answer)
+	return nil
+}
+
+// verifyNoCredit reports whether no block of the destination up to header has credited the transfer of status.
+func verifyNoCredit(status *Status, header *lightclient.Header, evidence *proofrelayv1.WaitEvidence) (bool, error) {
+	if status.Declined || len(evidence.GetReceiptProof()) == 0 {
+		return status.Declined, nil
+	}
+	root := header.Trailer.ProtocolRoot
+	if err := lightclient.VerifyEntry(root, lightclient.Entry{Key: protocol.BuildReceiptKey(status.BatchID)}, evidence.GetReceiptProof()); err != nil {
+		return false, err
+	}
+	// A pruned receipt is absent too.
+	entry := lightclient.Entry{Key: protocol.BuildReceiveStateKey(status.StreamID)}
+	var receiveState protocol.ReceiveState
+	var err error
+	if encoded := evidence.GetReceiveState(); len(encoded) > 0 {
+		entry.Value = encoded
+		receiveState, err = protocol.DecodeReceiveState(encoded)
+	}
+	if err == nil {
+		err = lightclient.VerifyEntry(root, entry, evidence.GetReceiveStateProof())
+	}
+	return err == nil && status.BatchIndex >= receiveState.PrunedBelow, err
+}

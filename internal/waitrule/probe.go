@@ -1,0 +1,165 @@
+package waitrule
+
+import "time"
+
+func (w *Wait) handleTimer(event *Event, actions *Actions) {
+	isDue := func(dueTime time.Time) bool { return !dueTime.IsZero() && !event.Time.Before(dueTime) }
+	if isDue(w.copyTime) {
+		w.copyTime = time.Time{}
+		if actions.SendCopy = !w.config.ExpectsReceipt; !actions.SendCopy && w.hasPrimary && w.probe == probeAbsent {
+			actions.StartProbe = true
+			w.probe = probeStarted
+		}
+	}
+	if isDue(w.pingTime) {
+		actions.SendPing = w.hasPrimary
+		w.schedulePing(event)
+	}
+	if isDue(w.getProbeTime()) {
+		w.startProbe(event, actions)
+	}
+}
+
+func (w *Wait) schedulePing(event *Event) {
+	w.pingTime = GetNextSlotTime(w.config.getSlowerSchedule(), event.Time).Add(event.applyJitter(OverdueDelay))
+}
+
+func (w *Wait) startProbe(event *Event, actions *Actions) {
+	if !event.Time.Before(w.dueTime) && w.attempts.overdueTime.IsZero() {
+		w.attempts.overdueTime = event.Time
+		w.attempts.roundTime = event.Time
+		if w.retryTime.IsZero() {
+			// Earlier failures ended with an answer, and say nothing about this delay.
+			w.attempts.failureTime = time.Time{}
+		}
+	}
+	actions.StartProbe = true
+	w.probe = probeStarted
+	w.retryTime = event.Time.Add(OverdueDelay + w.extendBackoff(event, w.getMaxBackoff(maxOverloadBackoff)))
+	if w.hasPrimary && !event.Time.Before(w.dueTime) {
+		// Two slow gateways suggest a congested network, in which the running watch reports sooner than a third.
+		w.retryTime = selectLater(w.retryTime, w.slackEndTime)
+	}
+}
+
+// extendBackoff returns the delay before the next attempt, whose mean is at most maxDelay.
+func (w *Wait) extendBackoff(event *Event, maxDelay time.Duration) time.Duration {
+	if w.attempts.failureTime.IsZero() {
+		w.attempts.failureTime = event.Time
+	}
+	if w.stage == AwaitingInclusion && !w.hasPrimary && event.Time.Sub(w.startTime) < w.config.ResendDuration && event.Kind != EventTimer {
+		// No endpoint is known to hold the transaction. With the largest jitter, it is still sent once per slot.
+		maxDelay = min(maxDelay, w.config.Source.BlockInterval*2/3)
+	}
+	return event.applyJitter(min(minBackoff+event.Time.Sub(w.attempts.failureTime), maxDelay))
+}
+
+func (w *Wait) getMaxBackoff(maxDelay time.Duration) time.Duration {
+	if w.attempts.hasProof {
+		return min(maxDelay, maxConfirmationBackoff)
+	}
+	return maxDelay
+}
+
+func (w *Wait) handleAnswer(event *Event, actions *Actions) {
+	if event.Role == RolePrimary {
+		w.attempts.hasPrimaryAnswered = true
+		return
+	}
+	if w.probe != probeStarted {
+		return
+	}
+	w.probe = probeAnswered
+	w.retryTime = time.Time{}
+	actions.StartQuery = event.IsPastLastHeight
+	if !w.hasPrimary {
+		w.keepOnlyWatch(RoleProbe, actions)
+		w.attempts.hasPrimaryAnswered = true
+	}
+	if event.Time.Before(w.dueTime) {
+		w.allowResponseTime(event.Time)
+		return
+	}
+	w.countOverdueAnswer(event, actions)
+}
+
+// countOverdueAnswer schedules the probe that follows one whose endpoint lacks the overdue state too.
+func (w *Wait) countOverdueAnswer(event *Event, actions *Actions) {
+	if w.attempts.overdueTime.IsZero() {
+		w.attempts.overdueTime = event.Time
+		w.attempts.roundTime = event.Time
+	}
+	w.attempts.answerCount++
+	actions.StartQuery = actions.StartQuery || w.attempts.answerCount%answersPerQuery == 0
+	roundLength := max(w.config.RoundLength, 1)
+	if w.attempts.answerCount%roundLength == 0 {
+		w.checkedTime = selectLater(w.checkedTime, w.attempts.roundTime.Add(-OverdueDelay))
+		w.attempts.roundTime = event.Time
+	}
+	nextBlock := w.config.computeDeadline(w.stage, w.startTime, event.Time)
+	switch {
+	case event.IsValidator && w.stage == AwaitingInclusion:
+		// A gateway sends the transaction again before each slot. Without one, the wallet must do that itself.
+		w.deadline = nextBlock
+		w.attempts.failureTime = time.Time{}
+	case w.attempts.answerCount < roundLength:
+		w.retryTime = event.Time.Add(event.applyJitter(minBackoff))
+	default:
+		w.deadline = nextBlock
+		w.dueTime = w.dueTime.Add(event.applyJitter(min(event.Time.Sub(w.attempts.overdueTime), w.getMaxBackoff(maxOverloadBackoff))))
+		w.schedulePing(event)
+		if w.probe != probeAbsent {
+			w.keepOneWatch(actions)
+		}
+	}
+}
+
+// keepOneWatch prefers the primary if it responds. Such waits accumulate, so each may hold only one connection.
+func (w *Wait) keepOneWatch(actions *Actions) {
+	if w.attempts.hasPrimaryAnswered {
+		w.keepOnlyWatch(RolePrimary, actions)
+	} else {
+		w.keepOnlyWatch(RoleProbe, actions)
+	}
+	w.attempts.hasPrimaryAnswered = true
+}
+
+func (w *Wait) handleFailure(event *Event, actions *Actions) {
+	w.attempts.hasProof = w.attempts.hasProof || event.Kind == EventUnconfirmed
+	if event.Kind == EventUnproven {
+		w.attempts.claimCount++
+		actions.StartQuery = w.attempts.claimCount >= claimsPerQuery
+	}
+	isFirstFailure := !w.attempts.hasFailed
+	w.attempts.hasFailed = true
+	if event.Role == RoleProbe {
+		w.probe = probeAbsent
+	} else if w.hasPrimary = false; w.probe != probeAbsent {
+		w.continueWithProbe(event, actions)
+		return
+	}
+	isClaim := event.Kind == EventUnproven || event.Kind == EventUnconfirmed
+	actions.ReportOutage = !w.hasPrimary && !isClaim && w.stage == AwaitingInclusion
+	if event.Kind == EventOverload && w.hasPrimary {
+		return // A refusal is the same evidence as no answer, so the probe's deadline stands.
+	}
+	maxDelay := maxOutageBackoff
+	if event.Kind == EventOverload || w.hasPrimary {
+		maxDelay = maxOverloadBackoff
+	}
+	// The first failure costs no time, because it may be one endpoint's fault or lie.
+	if w.retryTime = event.Time; !isFirstFailure {
+		w.retryTime = w.retryTime.Add(w.extendBackoff(event, w.getMaxBackoff(maxDelay)))
+	}
+}
+
+// continueWithProbe follows the failure of the primary.
+func (w *Wait) continueWithProbe(event *Event, actions *Actions) {
+	if w.probe == probeAnswered {
+		retryTime := w.retryTime
+		w.keepOnlyWatch(RoleProbe, actions)
+		w.retryTime = retryTime
+	} else if w.retryTime.IsZero() {
+		w.retryTime = event.Time.Add(OverdueDelay)
+	}
+}
