@@ -93,7 +93,8 @@ func (w *Wait) countOverdueAnswer(event *Event, actions *Actions) {
 	actions.StartQuery = actions.StartQuery || w.attempts.answerCount%answersPerQuery == 0
 	roundLength := max(w.config.RoundLength, 1)
 	if w.attempts.answerCount%roundLength == 0 {
-		w.checkedTime = selectLater(w.checkedTime, w.attempts.roundTime.Add(-OverdueDelay))
+		// A gateway gets a block a moment after its time.
+		w.checkedTime = selectLater(w.checkedTime, w.attempts.roundTime.Add(-minBackoff))
 		w.attempts.roundTime = event.Time
 	}
 	nextBlock := w.config.computeDeadline(w.stage, w.startTime, event.Time)
