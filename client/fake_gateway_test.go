@@ -47,13 +47,17 @@ type (
 
 // recordedTransfer has everything that honest gateways answer about one transfer.
 type recordedTransfer struct {
-	config          client.Network
-	signed          protocol.SignedTransaction
-	tips            *proofrelayv1.GetTipsResponse
+	config client.Network
+	signed protocol.SignedTransaction
+	tips   *proofrelayv1.GetTipsResponse
+	// lastTip is Osprey's after the credit.
+	lastTip         *proofrelayv1.LedgerTip
 	saved, credited *watchUpdate
 	// otherCredit proves another transfer.
 	otherCredit *watchUpdate
 	balances    *proofrelayv1.GetBalancesResponse
+	// uncredited proves at Osprey's height 11 that the batch has no receipt, and pruned does so after that is pruned.
+	uncredited, pruned *proofrelayv1.WaitEvidence
 }
 
 // recordTransfer relies on ledgertest, in which the block at height h has the time of h seconds after the genesis.
@@ -61,18 +65,19 @@ func recordTransfer(t *testing.T) *recordedTransfer {
 	n := startNetwork(t)
 	n.publishFirstBlocks()
 	r := &recordedTransfer{config: *n.config, signed: n.signTransfer(7), tips: new(proofrelayv1.GetTipsResponse)}
-	for _, ledger := range []*testLedger{n.kestrel, n.osprey} {
-		entry, err := ledger.sdk.Endpoints()[0].Service.GetStateProof(n.ctx, connect.NewRequest(&proofrelayv1.GetStateProofRequest{Key: protocol.BuildParametersKey()}))
-		require.NoError(t, err)
-		header := ledger.GetBlock(1).Header
-		r.tips.Tips = append(r.tips.Tips, &proofrelayv1.LedgerTip{
-			LedgerId: ledger.ID, Header: entry.Msg.GetHeader(), Parameters: entry.Msg.GetValue(), ParametersProof: entry.Msg.GetProof(),
-			Height: 1, NextValidatorsHash: new(header.NextValidatorsHash())[:], ActivationHeight: header.Trailer.ActivationHeight,
-		})
+	describeTip := func(ledger *testLedger, height uint64) *proofrelayv1.LedgerTip {
+		entry := n.proveState(ledger, protocol.BuildParametersKey())
+		header := ledger.GetBlock(height).Header
+		return &proofrelayv1.LedgerTip{
+			LedgerId: ledger.ID, Header: entry.GetHeader(), Parameters: entry.GetValue(), ParametersProof: entry.GetProof(),
+			Height: height, NextValidatorsHash: new(header.NextValidatorsHash())[:], ActivationHeight: header.Trailer.ActivationHeight,
+		}
 	}
+	r.tips.Tips = []*proofrelayv1.LedgerTip{describeTip(n.kestrel, 1), describeTip(n.osprey, 1)}
 	other := n.signTransfer(8)
 	n.Kestrel.CommitTransactions(r.signed, other)
 	n.Osprey.CommitEmptyBlocks(10)
+	r.uncredited = n.proveNoReceipt()
 	n.Osprey.CommitRelays(n.Osprey.ListPendingRelays()...)
 	n.publishBlocks()
 	proveCredit := func(id protocol.Hash) *watchUpdate {
@@ -86,6 +91,10 @@ func recordTransfer(t *testing.T) *recordedTransfer {
 	balances, err := n.osprey.sdk.Endpoints()[0].Service.GetBalances(n.ctx, connect.NewRequest(&proofrelayv1.GetBalancesRequest{Address: protocol.FormatAddress("osprey", receiver)}))
 	require.NoError(t, err)
 	r.balances = balances.Msg
+	r.lastTip = describeTip(n.osprey, 12)
+	n.Kestrel.CommitRelays(n.Kestrel.ListPendingRelays()...)
+	n.Osprey.CommitRelays(n.Osprey.ListPendingRelays()...)
+	r.pruned = n.proveNoReceipt()
 	r.config.Ledgers = slices.Clone(r.config.Ledgers)
 	r.config.Ledgers[0].Endpoints = nil
 	r.config.Ledgers[1].Endpoints = nil
@@ -104,8 +113,11 @@ type gatewayBehavior struct {
 	refusesConnections bool
 	dropsSubmissions   bool
 	withholdsStates    bool
+	withholdsCredit    bool
 	balanceDelay       time.Duration
 	claimsOldHeights   bool
+	// alterEvidence changes what the gateway sends, if fakeGateways.stallEvidence is set.
+	alterEvidence func(*proofrelayv1.WaitEvidence, *confirmationInputs)
 	// retractsInclusion sends `pending` after `saved`.
 	retractsInclusion bool
 	// falseUpdate ends each watch, which submits nothing.
@@ -125,7 +137,10 @@ type fakeGateways struct {
 	hasKeys bool
 	// blockDelay and relayDelay postpone the inclusion and the credit.
 	blockDelay, relayDelay time.Duration
-	sdk                    *client.Client
+	// stallEvidence, if set, has the header at which Osprey stalls until the credit, and stallHeight its height.
+	stallEvidence *proofrelayv1.WaitEvidence
+	stallHeight   uint64
+	sdk           *client.Client
 
 	mutex    sync.Mutex
 	isPooled bool
@@ -234,7 +249,7 @@ func (s *fakeSocket) serveConnection() {
 		defer time.AfterFunc(behavior.startTime-s.getOffset(), func() { _ = s.connection.Close() }).Stop()
 	}
 	if tips := upgrade.URL.Query().Get("tips"); tips != "" {
-		go s.serveRequest(ctx, &walletRequest{Request: &proofrelayv1.WalletRequest_GetTips{GetTips: new(proofrelayv1.GetTipsRequest)}})
+		go s.serveRequest(ctx, &walletRequest{Request: &proofrelayv1.WalletRequest_GetTips{GetTips: &proofrelayv1.GetTipsRequest{AcceptConfirmations: tips == "confirmed"}}})
 	}
 	cancelByID := make(map[uint32]context.CancelFunc)
 	for {
@@ -284,7 +299,7 @@ func (s *fakeSocket) serveRequest(ctx context.Context, request *walletRequest) {
 	case behavior.isLagging:
 		response.Response = &proofrelayv1.WalletResponse_Error{Error: &proofrelayv1.WalletError{Code: "unavailable"}}
 	case request.GetGetTips() != nil:
-		response.Response = &proofrelayv1.WalletResponse_Tips{Tips: s.describeTips(behavior)}
+		response.Response = &proofrelayv1.WalletResponse_Tips{Tips: s.answerTipsRequest(request.GetGetTips(), behavior)}
 	case request.GetGetBalances() != nil:
 		time.Sleep(behavior.balanceDelay)
 		response.Response = &proofrelayv1.WalletResponse_Balances{Balances: s.balances}
@@ -293,6 +308,7 @@ func (s *fakeSocket) serveRequest(ctx context.Context, request *walletRequest) {
 		response.Response = &proofrelayv1.WalletResponse_Update{Update: behavior.falseUpdate}
 	default:
 		go s.sendReceipt(ctx, request)
+		go s.explainWait(ctx, request)
 		s.serveWatch(ctx, request)
 		return
 	}
@@ -301,9 +317,6 @@ func (s *fakeSocket) serveRequest(ctx context.Context, request *walletRequest) {
 
 func (s *fakeSocket) describeTips(behavior gatewayBehavior) *proofrelayv1.GetTipsResponse {
 	tips := proto.CloneOf(s.tips)
-	if s.hasKeys {
-		tips.Confirmations = s.buildConfirmationInputs(nil, behavior.alterTipConfirmation).signConfirmations()
-	}
 	s.runLocked(func() {
 		for index, lastHeight := range []uint64{2, 12} {
 			if behavior.claimsOldHeights {
@@ -323,14 +336,23 @@ func (s *fakeSocket) serveWatch(ctx context.Context, request *walletRequest) {
 		s.peakWatchCount = max(s.peakWatchCount, s.watchCount)
 	})
 	defer s.runLocked(func() { s.watchCount-- })
+	knownState := request.GetWatch().GetKnownState()
 	sendUpdate := func(offset time.Duration, update *watchUpdate) {
-		isDue := poll.Sleep(ctx, offset-s.getOffset()) == nil && update.GetState() > request.GetWatch().GetKnownState()
+		isDue := poll.Sleep(ctx, offset-s.getOffset()) == nil && update.GetState() > knownState
 		s.runLocked(func() { isDue = isDue && s.isPooled })
-		if isDue && !s.getBehavior(s.index).withholdsStates {
+		if behavior := s.getBehavior(s.index); isDue && !behavior.withholdsStates && (!behavior.withholdsCredit || update != s.credited) {
 			s.sendResponse(request, &walletResponse{HasMore: update != s.credited, Response: &proofrelayv1.WalletResponse_Update{Update: update}})
 		}
 	}
-	sendUpdate(savedTime+s.blockDelay, s.saved)
+	if watch := request.GetWatch(); watch.GetTransaction() != nil && watch.GetKnownState() == s.saved.GetState() {
+		deferredTime := s.getOffset() + time.Duration(watch.GetExplainAfterMs())*time.Millisecond
+		if deferredTime < creditedTime+s.relayDelay {
+			knownState = proofrelayv1.TransactionState_TRANSACTION_STATE_PENDING
+			sendUpdate(max(deferredTime-time.Millisecond, savedTime+s.blockDelay), s.saved)
+		}
+	} else {
+		sendUpdate(savedTime+s.blockDelay, s.saved)
+	}
 	if s.getBehavior(s.index).retractsInclusion {
 		pending := &watchUpdate{State: proofrelayv1.TransactionState_TRANSACTION_STATE_PENDING}
 		s.sendResponse(request, &walletResponse{HasMore: true, Response: &proofrelayv1.WalletResponse_Update{Update: pending}})

@@ -150,6 +150,15 @@ func (l *Ledger) getUsableTip(
 	}
 }
 
+// getKnownHeight returns the highest height that the client has verified or signed for, and at least 1.
+func (l *Ledger) getKnownHeight() uint64 {
+	height := max(l.tracker.GetVerifiedHeight(), 1)
+	if cached := l.tipCache.latest.Load(); cached != nil && cached.err == nil {
+		height = max(height, cached.tip.getHeight())
+	}
+	return height
+}
+
 // hasKnownOutage reports whether the latest tip query failed, for a reason other than an overload.
 func (l *Ledger) hasKnownOutage() bool {
 	cached := l.tipCache.latest.Load()

@@ -109,22 +109,13 @@ func (loop *PaymentLoop) completeAll(ctx context.Context, payments []*payment, o
 
 // selectPayments returns the indexes of the payments whose next step is one of steps.
 func (loop *PaymentLoop) selectPayments(payments []*payment, until State, steps ...paymentStep) (indexes []int) {
-	height := loop.getTipHeight()
+	height := loop.ledger.getKnownHeight()
 	for index, p := range payments {
 		if step, _ := p.decideStep(height, until); slices.Contains(steps, step) {
 			indexes = append(indexes, index)
 		}
 	}
 	return indexes
-}
-
-// getTipHeight returns the highest height that the client has verified or signed for, and at least 1.
-func (loop *PaymentLoop) getTipHeight() uint64 {
-	height := max(loop.ledger.tracker.GetVerifiedHeight(), 1)
-	if cached := loop.ledger.tipCache.latest.Load(); cached != nil && cached.err == nil {
-		height = max(height, cached.tip.getHeight())
-	}
-	return height
 }
 
 // runPushedRound follows one transaction of the only payment to its end.
@@ -142,7 +133,7 @@ func (loop *PaymentLoop) runPushedRound(ctx context.Context, payments []*payment
 	}
 	status, err := loop.ledger.SubmitAndWait(ctx, single.signed, options)
 	switch {
-	case status.State == StateNotIncluded && loop.getTipHeight() < single.validUntilHeight:
+	case status.State == StateNotIncluded && loop.ledger.getKnownHeight() < single.validUntilHeight:
 		loop.recordSubmission(single, protocol.Rejectf(protocol.CodeWrongSequence, "sequence", "", "another transaction has used it"))
 	case status.State == StateNotIncluded, IsHistoryMissing(err) && status.Included.Height == 0:
 		single.discardTransaction() // Whatever became of it, the next one is safe.
@@ -275,7 +266,7 @@ func (loop *PaymentLoop) submitPayments(ctx context.Context, payments []*payment
 }
 
 func (loop *PaymentLoop) recordSubmission(p *payment, rejection error) {
-	p.submitHeight = loop.getTipHeight()
+	p.submitHeight = loop.ledger.getKnownHeight()
 	p.rejection = rejection
 	// The cause of a rejection may be a pooled transaction with the same ID, which the next block executes.
 	p.rejectionHeight = p.submitHeight + 1
@@ -305,7 +296,7 @@ func (loop *PaymentLoop) signPayments(ctx context.Context, payments []*payment, 
 		case protocol.GetRejectionCode(err) == "" || errors.Is(err, ErrUnavailable):
 			outage = err
 		default:
-			p.rejection, p.rejectionHeight = err, loop.getTipHeight()
+			p.rejection, p.rejectionHeight = err, loop.ledger.getKnownHeight()
 		}
 	}
 	signed, err := signAll(loop.signer, built)

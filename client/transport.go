@@ -76,13 +76,14 @@ func (c *connections) addSocket(gatewayURL string, httpClient *http.Client) *tra
 }
 
 // closeSpare leaves a new wallet with the connection of its watch, since connections limit the number of waiting
-// wallets per gateway. A client that waits repeatedly keeps the others, because it would open them again.
+// wallets per gateway. A client that waits repeatedly keeps the others, because it would open them again. watched is
+// nil for a wallet that is refused.
 func (c *connections) closeSpare(watched *Endpoint) {
-	if !watched.IsGateway() || c.isOnline.Load() || c.waitCount.Load() > 1 {
+	if (watched != nil && !watched.IsGateway()) || c.isOnline.Load() || c.waitCount.Load() > 1 {
 		return
 	}
 	for _, socket := range c.sockets {
-		if socket != watched.socket {
+		if watched == nil || socket != watched.socket {
 			socket.CloseIfIdle()
 		}
 	}

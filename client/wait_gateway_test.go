@@ -133,8 +133,8 @@ func TestSixtyWaitsShareTheConnections(t *testing.T) {
 func TestOneFaultyGatewayCostsNoSlot(t *testing.T) {
 	transfer := recordTransfer(t)
 	const credited = proofrelayv1.TransactionState_TRANSACTION_STATE_CREDITED
-	// A withheld credit is overdue 1 s after its slot, plus a quarter of the 2.96 s by which the wallet is below 14 s.
-	const withheldCreditTime = 13760*time.Millisecond + 3*roundTripTime
+	// A withheld credit is overdue 750 ms after its slot, plus a quarter of the 2.96 s by which the wallet is below 14 s.
+	const withheldCreditTime = 13510*time.Millisecond + 2*roundTripTime
 	for name, behavior := range map[string]gatewayBehavior{
 		"killed":              {isKilled: true},
 		"paused":              {isPaused: true},
@@ -194,9 +194,9 @@ func TestStaleGatewayDoesNotDisplaceALateOne(t *testing.T) {
 func TestWaitsLeaveAGatewayThatGoesSilentDuringARelayerOutage(t *testing.T) {
 	transfer := recordTransfer(t)
 	synctest.Test(t, func(t *testing.T) {
-		// All waits move to the second gateway when the credit is overdue, and stay for at least 16 s after the next slot.
+		// The gateways have no evidence, so all waits back off at the first one.
 		g := &fakeGateways{recordedTransfer: transfer, relayDelay: 24 * time.Second}
-		g.behaviors = []gatewayBehavior{{}, {startTime: 35 * time.Second, isPaused: true}}
+		g.behaviors = []gatewayBehavior{{startTime: 35 * time.Second, isPaused: true}, {}}
 		source := g.openWallet(t)
 		const waitCount = 20
 		for range waitCount {
@@ -386,7 +386,7 @@ func TestSavedTransferHasOneWatchAndBoundedRequests(t *testing.T) {
 		until           client.State
 		maxMeanAttempts float64
 	}{
-		"wait without relayers":        {gatewayBehavior{}, client.StateCredited, 3.5},
+		"wait without evidence":        {gatewayBehavior{}, client.StateCredited, 7 + 2.5},
 		"wait at lagging gateways":     {gatewayBehavior{isLagging: true}, client.StateCredited, 10},
 		"wait at overloaded gateways":  {gatewayBehavior{refusesConnections: true}, client.StateCredited, 10},
 		"wait at silent gateways":      {gatewayBehavior{isPaused: true}, client.StateCredited, 8.5},
@@ -405,15 +405,15 @@ func TestSavedTransferHasOneWatchAndBoundedRequests(t *testing.T) {
 					_, err := source.SignTransfer(ctx, senderKey, newTransferRequest())
 					require.NoError(t, err)
 					time.AfterFunc(savedTime-g.getOffset(), func() { g.runLocked(func() { g.requests = nil }) })
+					time.AfterFunc(22*time.Second-g.getOffset(), func() { g.runLocked(func() { assert.LessOrEqual(t, g.watchCount, 1) }) })
 					status, _ := source.SubmitAndWait(ctx, g.signed, client.WaitOptions{Until: test.until})
 					for poll.Sleep(ctx, time.Second) == nil {
 						_, _ = source.Counterparty().GetTip(ctx)
 					}
 					synctest.Wait()
 					require.NotZero(t, status.Included.Height)
-					require.Equal(t, 1, g.peakWatchCount)
-					// An attempt to watch starts with GetTips, which is part of its handshake.
-					attemptCount += len(slices.DeleteFunc(g.listRequests(), func(method string) bool { return method == "WatchTransaction" }))
+					require.LessOrEqual(t, g.peakWatchCount, 2)
+					attemptCount += len(g.listRequests())
 				})
 			}
 			meanAttempts := float64(attemptCount) / walletCount

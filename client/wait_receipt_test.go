@@ -38,6 +38,9 @@ func (s *fakeSocket) buildConfirmationInputs(submission *proofrelayv1.ForwardedS
 		networkID: s.config.NetworkID, submission: proto.CloneOf(submission), tips: proto.CloneOf(s.tips).GetTips(),
 		signerIndex: (s.index + 1) % len(s.behaviors), signingTime: time.Now(), delay: 100 * time.Millisecond,
 	}
+	for _, tip := range inputs.tips {
+		tip.ParametersHash = new(protocol.HashBytes(tip.GetParameters()))[:]
+	}
 	if alter != nil {
 		alter(inputs)
 	}
@@ -69,6 +72,26 @@ func (s *fakeSocket) sendReceipt(ctx context.Context, request *walletRequest) {
 	}
 }
 
+func (s *fakeSocket) answerTipsRequest(query *proofrelayv1.GetTipsRequest, behavior gatewayBehavior) *proofrelayv1.GetTipsResponse {
+	answer := s.describeTips(behavior)
+	switch {
+	case !s.hasKeys:
+	case query.GetChallenge() != nil:
+		inputs := s.buildConfirmationInputs(&proofrelayv1.ForwardedSubmission{Challenge: new(protocol.HashLeaf(query.GetChallenge()))[:]}, behavior.alterReceipt)
+		answer.Receipt = &proofrelayv1.SubmissionReceipt{Confirmations: inputs.signConfirmations(), Path: protocol.MerklePath{LeafCount: 1}.Encode()}
+	case query.GetProofLedgerId() != "":
+		answer.Tips[1] = s.lastTip
+	default:
+		answer.Confirmations = s.buildConfirmationInputs(nil, behavior.alterTipConfirmation).signConfirmations()
+	}
+	for _, tip := range answer.GetTips() {
+		if s.hasKeys && query.GetAcceptConfirmations() {
+			tip.Header, tip.ParametersProof = nil, nil
+		}
+	}
+	return answer
+}
+
 func newKeyedGateways(transfer *recordedTransfer, first gatewayBehavior) *fakeGateways {
 	return &fakeGateways{recordedTransfer: transfer, behaviors: []gatewayBehavior{first, {}, {}}, hasKeys: true}
 }
@@ -82,12 +105,12 @@ func listInvalidConfirmations() map[string]func(*confirmationInputs) {
 	}
 }
 
-func TestWalletWithKeysMakesThreeRequestsOnOneConnection(t *testing.T) {
+func TestWalletWithKeysMakesFourRequestsOnOneConnection(t *testing.T) {
 	transfer := recordTransfer(t)
 	synctest.Test(t, func(t *testing.T) {
 		g := newKeyedGateways(transfer, gatewayBehavior{})
 		require.Equal(t, creditedTime, g.payReceiver(t, g.openWallet(t)))
-		require.Equal(t, []string{"GetTips", "WatchTransaction", "GetBalances"}, g.listRequests())
+		require.Equal(t, []string{"GetTips", "WatchTransaction", "GetBalances", "GetTips"}, g.listRequests())
 		require.Equal(t, 1, g.dialCount)
 	})
 }
@@ -116,7 +139,7 @@ func TestDroppingGatewayWithInvalidReceiptCostsNoSlot(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				g := newKeyedGateways(transfer, gatewayBehavior{dropsSubmissions: true, alterReceipt: alter})
 				require.Equal(t, creditedTime, g.payReceiver(t, g.openWallet(t)))
-				require.Equal(t, []string{"GetTips", "WatchTransaction", "SubmitTransactions", "GetTips", "GetBalances"}, g.listRequests())
+				require.Equal(t, []string{"GetTips", "WatchTransaction", "WatchTransaction", "GetTips", "GetBalances", "GetTips"}, g.listRequests())
 				require.Equal(t, 2, g.dialCount)
 			})
 		})
@@ -128,6 +151,7 @@ func TestSigningAsksASecondOperatorWithoutAValidConfirmation(t *testing.T) {
 	cases := listInvalidConfirmations()
 	cases["expired"] = func(i *confirmationInputs) { i.signingTime = i.signingTime.Add(-6 * time.Second) }
 	cases["stale tip"] = func(i *confirmationInputs) { i.tips[0].Height += 2 }
+	cases["other parameters"] = func(i *confirmationInputs) { i.tips[0].ParametersHash[0]++ }
 	cases["retired set"] = func(i *confirmationInputs) { i.tips[0].NextValidatorsHash[0]++ }
 	for name, alter := range cases {
 		t.Run(name, func(t *testing.T) {
@@ -156,7 +180,7 @@ func TestConfirmationWithoutAChallengeGivesNoResult(t *testing.T) {
 func TestReceiptExpiresRelativeToItsChallenge(t *testing.T) {
 	transfer := recordTransfer(t)
 	// The challenge is drawn 40 ms after walletStart, and its receipt arrives after 160 ms.
-	for age, expectedDialCount := range map[time.Duration]int{0: 1, 100 * time.Millisecond: 2} {
+	for age, expectedRequestCount := range map[time.Duration]int{0: 4, 100 * time.Millisecond: 5} {
 		synctest.Test(t, func(t *testing.T) {
 			g := newKeyedGateways(transfer, gatewayBehavior{})
 			source := g.openWallet(t)
@@ -164,7 +188,8 @@ func TestReceiptExpiresRelativeToItsChallenge(t *testing.T) {
 			time.Sleep(walletStart + client.ConfirmationLifetime + age - g.getOffset())
 			_, err := source.VerifyHeader(t.Context(), source.Endpoints()[0], transfer.tips.GetTips()[0].GetHeader())
 			require.NoError(t, err)
-			require.Equal(t, expectedDialCount, g.dialCount)
+			require.Len(t, g.listRequests(), expectedRequestCount)
+			require.Equal(t, 1, g.dialCount)
 		})
 	}
 }

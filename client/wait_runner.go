@@ -92,13 +92,19 @@ func (w *waiter) buildRuleConfig(ctx context.Context, first *Endpoint) waitrule.
 	if w.signed == nil {
 		return config
 	}
-	config.ResendDuration = protocol.MaxValidity
+	config.Validity = w.estimateValidity()
 	config.ExpectsReceipt = w.ledger.client.operatorIndexes != nil && first.IsGateway()
 	// A caller whose deadline ends the wait before the credit gets the last known state.
 	deadline, hasDeadline := ctx.Deadline()
 	config.DefersSaved = config.ExpectsReceipt && w.options.OnProgress == nil && w.options.Until != StateSaved &&
 		w.reference.decodeTransaction().Operation.Kind() == protocol.OperationTransfer && (!hasDeadline || deadline.After(config.ComputeCreditDueTime(time.Now())))
 	return config
+}
+
+// estimateValidity returns the time until the transaction expires, or protocol.MaxValidity if that is shorter.
+func (w *waiter) estimateValidity() time.Duration {
+	blockCount := w.reference.ValidUntilHeight - min(w.ledger.getKnownHeight(), w.reference.ValidUntilHeight)
+	return time.Duration(min(blockCount+1, w.ledger.schedule.CountBlocks(protocol.MaxValidity))) * w.ledger.schedule.BlockInterval
 }
 
 // getStageTime returns the time of the block that started the stage of status, or zero if that is not known.
@@ -140,6 +146,9 @@ func (r *waitRunner) handleReport(report taskReport) error {
 	if r.applyEvent(event).ReportOutage {
 		r.lastOutage = report.err
 		r.options.reportRetry(report.err)
+		if event.Kind == waitrule.EventOverload {
+			r.ledger.client.connections.closeSpare(nil)
+		}
 	}
 	return nil
 }

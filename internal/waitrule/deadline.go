@@ -22,8 +22,8 @@ const (
 type Config struct {
 	// Source executes the transaction.
 	Source, Destination protocol.Schedule
-	// ResendDuration is for how long a transaction that every endpoint refuses is sent before each slot.
-	ResendDuration time.Duration
+	// Validity is for about how long a block can include the transaction, or zero if the wait does not submit it.
+	Validity time.Duration
 	// ExpectsReceipt means that the first watch submits the transaction with a challenge.
 	ExpectsReceipt bool
 	// DefersSaved means that the first watch, once it has sent a receipt, reports the inclusion only with the credit.

@@ -47,11 +47,23 @@ func (w *Wait) extendBackoff(event *Event, maxDelay time.Duration) time.Duration
 	if w.attempts.failureTime.IsZero() {
 		w.attempts.failureTime = event.Time
 	}
-	if w.stage == AwaitingInclusion && !w.hasPrimary && event.Time.Sub(w.startTime) < w.config.ResendDuration && event.Kind != EventTimer {
-		// No endpoint is known to hold the transaction. With the largest jitter, it is still sent once per slot.
-		maxDelay = min(maxDelay, w.config.Source.BlockInterval*2/3)
+	delay := minBackoff + event.Time.Sub(w.attempts.failureTime)
+	if w.stage != AwaitingInclusion || w.hasPrimary || event.Kind == EventTimer {
+		return event.applyJitter(min(delay, maxDelay))
 	}
-	return event.applyJitter(min(minBackoff+event.Time.Sub(w.attempts.failureTime), maxDelay))
+	// No endpoint is known to hold the transaction. The wallets that a full ledger refuses accumulate, so they retry
+	// rarely, but once per slot just before the expiry, even with the largest jitter.
+	if event.Kind == EventOverload {
+		delay += minRefusalBackoff - minBackoff
+	}
+	if remaining := w.startTime.Add(w.config.Validity).Sub(event.Time); remaining > 0 {
+		slotDelay := w.config.Source.BlockInterval * 2 / 3
+		if event.Kind == EventOverload {
+			slotDelay = max(slotDelay, remaining/2)
+		}
+		maxDelay = min(maxDelay, slotDelay)
+	}
+	return event.applyJitter(min(delay, maxDelay))
 }
 
 func (w *Wait) getMaxBackoff(maxDelay time.Duration) time.Duration {

@@ -21,6 +21,8 @@ import "time"
 const (
 	// minBackoff follows the first failure. It also gives a probe that has answered time to send its evidence.
 	minBackoff = 250 * time.Millisecond
+	// minRefusalBackoff follows the second refusal of a transaction.
+	minRefusalBackoff = time.Second
 	// maxOutageBackoff suits endpoints that are down or behind, because a retry costs them little.
 	maxOutageBackoff = time.Second
 	// maxOverloadBackoff suits endpoints that are slow or refuse work, which every retry prolongs.

@@ -32,7 +32,7 @@ func TestRequestsAndSocketsUseTheProxyOfTheEnvironment(t *testing.T) {
 	socket := newSocket(t, "http://gateway.invalid", nil)
 	defer socket.Close()
 	require.NoError(t, requestTips(t.Context(), socket))
-	require.Equal(t, "GET http://gateway.invalid/v1/wallet?tips=proofs", <-requestLines)
+	require.Equal(t, "GET http://gateway.invalid/v1/wallet?headers=slots&tips=proofs", <-requestLines)
 
 	response, err := (&http.Client{Transport: transport.NewHTTP(nil, nil, false)}).Post("http://validator.invalid/method", "", nil)
 	require.NoError(t, err)
