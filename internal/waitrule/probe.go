@@ -102,8 +102,10 @@ func (w *Wait) countOverdueAnswer(event *Event, actions *Actions) {
 		w.attempts.roundTime = event.Time
 	}
 	w.attempts.answerCount++
-	actions.StartQuery = actions.StartQuery || w.attempts.answerCount%answersPerQuery == 0
 	roundLength := max(w.config.RoundLength, 1)
+	if laterCount := w.attempts.answerCount - roundLength + 1; laterCount > 0 && laterCount%answersPerQuery == 0 {
+		actions.StartQuery = true
+	}
 	if w.attempts.answerCount%roundLength == 0 {
 		// A gateway gets a block a moment after its time.
 		w.checkedTime = selectLater(w.checkedTime, w.attempts.roundTime.Add(-minBackoff))

@@ -30,7 +30,7 @@ const (
 	// maxConfirmationBackoff applies once a proof lacks only its confirmation. All wallets of a backlog need one at
 	// once, and that overload ends within seconds.
 	maxConfirmationBackoff = 4 * time.Second
-	// answersPerQuery is how many probes answer without progress before a quorum is asked for the reason.
+	// answersPerQuery is how many probes answer without progress, from the last of the first round on, before a quorum is asked for the reason.
 	answersPerQuery = 6
 	// claimsPerQuery is how many watches end with EventUnproven before a quorum is asked. One may be a lie.
 	claimsPerQuery = 2
