@@ -76,7 +76,7 @@ func submitForwarded(ctx context.Context, ledger *mirror.Ledger, transactions []
 	if err := ledger.Follower.CheckCurrent(); err != nil {
 		return connect.NewError(connect.CodeUnavailable, err)
 	}
-	submission := ledger.Submitter.Submit(caller.FromContext(ctx).Address, transactions)
+	submission := ledger.Submitter.SubmitForwarded(caller.FromContext(ctx).Address, transactions)
 	select {
 	case <-submission.Done:
 		// A caller that has exhausted its quota must not get a receipt for a transaction that was dropped for it.

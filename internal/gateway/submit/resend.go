@@ -12,10 +12,14 @@ import (
 )
 
 const (
-	// copyDelay exceeds the time in which a validator broadcasts what it accepted. The second validator then
+	// broadcastDelay exceeds the time in which a validator broadcasts what it accepted. A second validator then
 	// normally has the transactions already, and only looks them up. If the first one stopped, was cut off or lied,
 	// the second takes them, and they are merely as late as those submitted at that moment.
-	copyDelay = 400 * time.Millisecond
+	broadcastDelay = 300 * time.Millisecond
+	// copyWindow is how long copies are collected for one request, which costs more than a hundred lookups.
+	copyWindow = 150 * time.Millisecond
+	// copyDelay is the longest time from an acceptance to its copy.
+	copyDelay = copyWindow + broadcastDelay
 	// maxResendLead is the time that validators with empty pools get to verify the transactions of a whole slot.
 	maxResendLead = 2 * time.Second
 	// resendShardCount is the number of concurrent requests of a round for light senders, and again for heavy ones.
@@ -25,11 +29,44 @@ const (
 	maxRejectedWeight = 1024
 )
 
-// copyTransactions sends accepted to a second endpoint.
-func (s *Submitter) copyTransactions(accepted []*transaction) {
-	if len(accepted) > 0 && poll.Sleep(s.lifetime, copyDelay) == nil {
-		s.resendTransactions(accepted, 1)
+// copyGroup is the transactions of one request to a second endpoint.
+type copyGroup struct {
+	transactions []*transaction
+	weight       int
+	closeTime    time.Time
+}
+
+// copyTransactions sends accepted to a second endpoint, between broadcastDelay and copyDelay from now. Light batches
+// share that request, unless an upstream gateway would then take it for a heavy one.
+func (s *Submitter) copyTransactions(accepted []*transaction, isHeavy bool) {
+	if len(accepted) == 0 {
+		return
 	}
+	weight := 0
+	for _, copied := range accepted {
+		weight += computeWeight(copied.encoded)
+	}
+	isShared := !isHeavy && !s.hasGatewayUpstream
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	group := s.openCopy
+	if now := time.Now(); !isShared || group == nil || now.After(group.closeTime) || group.weight+weight > maxBatchWeight {
+		group = &copyGroup{closeTime: now.Add(copyWindow)}
+		time.AfterFunc(copyDelay, func() { s.sendCopies(group) })
+	}
+	if isShared {
+		s.openCopy = group
+	}
+	group.transactions = append(group.transactions, accepted...)
+	group.weight += weight
+}
+
+func (s *Submitter) sendCopies(group *copyGroup) {
+	s.mutex.Lock()
+	transactions := group.transactions
+	group.transactions = nil
+	s.mutex.Unlock()
+	s.resendTransactions(transactions, 1)
 }
 
 // resendBeforeSlots sends every pending transaction again before each slot, until s.lifetime ends. That restores the

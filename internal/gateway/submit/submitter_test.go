@@ -99,6 +99,35 @@ func TestWalletsShareOneRequestAndAHeavyClientGetsItsOwn(t *testing.T) {
 	})
 }
 
+func TestForwardedTransactionsWaitForTheFirstValidatorsBroadcast(t *testing.T) {
+	runWithNetwork(t, nil, func(t *testing.T, n *fakeNetwork) {
+		forwarded := signSend(0)
+		n.SubmitForwarded(walletAddress, [][]byte{forwarded})
+		time.Sleep(copyWindow / 2)
+		n.SubmitForwarded(walletAddress, signSends(1, 1))
+		time.Sleep(broadcastDelay)
+		synctest.Wait()
+		require.Empty(t, n.requestSizes)
+		time.Sleep(copyWindow)
+		synctest.Wait()
+		require.Equal(t, []int{2}, n.requestSizes)
+		n.commitBlock()
+		require.Contains(t, n.executed, forwarded.ID())
+		n.requireNothingHeld()
+	})
+}
+
+func TestConsecutiveBatchesShareTheirCopy(t *testing.T) {
+	runWithNetwork(t, nil, func(t *testing.T, n *fakeNetwork) {
+		for accountIndex := range 3 {
+			n.submitForCodes(walletAddress, signSend(accountIndex))
+		}
+		time.Sleep(copyDelay)
+		synctest.Wait()
+		require.Equal(t, []int{1, 1, 1, 3}, n.requestSizes)
+	})
+}
+
 func TestTransactionShortlyBeforeASlotIsFlushedInTime(t *testing.T) {
 	runWithNetwork(t, nil, func(t *testing.T, n *fakeNetwork) {
 		time.Sleep(n.options.Schedule.BlockInterval - flushLead)
