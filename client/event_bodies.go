@@ -11,6 +11,7 @@ import (
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
+	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/parallel"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -29,6 +30,8 @@ const (
 type EncodedBlock struct {
 	Header *lightclient.Header
 	Events []protocol.EncodedEvent
+	// Outline has an element for each event. The caller of GetOutlinedBlocks must verify it.
+	Outline []eventlog.EventOutline
 	// missingIndexes lists the events that selectKinds selected and that had no body.
 	missingIndexes []uint32
 }
@@ -63,6 +66,27 @@ func newEncodedBlock(header *lightclient.Header, message *proofrelayv1.BlockEven
 		return nil, err
 	}
 	return block, nil
+}
+
+// readOutline sets b.Outline from message, the source of b.
+func (b *EncodedBlock) readOutline(message *proofrelayv1.BlockEvents) {
+	b.Outline = make([]eventlog.EventOutline, len(b.Events))
+	for index, event := range message.GetEvents() {
+		copy(b.Outline[index].EntriesHash[:], event.GetEntriesHash())
+		b.Outline[index].Entry = event.GetEntry()
+	}
+}
+
+// DownloadEventBodies sets the missing bodies of block whose kinds isSelected accepts. After a failure it keeps those
+// that it got.
+func (l *Ledger) DownloadEventBodies(ctx context.Context, block *EncodedBlock, isSelected func(protocol.EventKind) bool) error {
+	block.missingIndexes = nil
+	for index, event := range block.Events {
+		if event.Body == nil && isSelected(event.Kind) {
+			block.missingIndexes = append(block.missingIndexes, uint32(index))
+		}
+	}
+	return l.downloadMissingBodies(ctx, block)
 }
 
 // selectKinds drops the bodies of other kinds and sets missingIndexes.

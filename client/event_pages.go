@@ -38,6 +38,8 @@ type pageQuery struct {
 	maxHedgeDelay time.Duration
 	// isCopying means that a block which fails verification is not missing, because the caller may verify it with an Ancestry.
 	isCopying bool
+	// isOutlined lets the last block lack its large bodies.
+	isOutlined bool
 	// responseTimeout, if set, bounds each endpoint's response, but not its verification.
 	responseTimeout time.Duration
 	// ancestry, if set, authenticates the page instead of the network file's validator set.
@@ -52,6 +54,17 @@ func (l *Ledger) GetEncodedBlocks(
 ) ([]*EncodedBlock, error) {
 	return l.downloadEncodedBlocks(ctx, pageQuery{
 		isCopying:   true,
+		firstHeight: firstHeight,
+		maxBlocks:   min(maxBlocks, apilimits.MaxBlocksPerPage),
+		kinds:       protocol.ListEventKinds(),
+		preferred:   preferred,
+	})
+}
+
+// GetOutlinedBlocks is GetEncodedBlocks, but the last block may lack bodies, which DownloadEventBodies adds.
+func (l *Ledger) GetOutlinedBlocks(ctx context.Context, preferred *Endpoint, firstHeight uint64, maxBlocks int) ([]*EncodedBlock, error) {
+	return l.downloadEncodedBlocks(ctx, pageQuery{
+		isOutlined:  true,
 		firstHeight: firstHeight,
 		maxBlocks:   min(maxBlocks, apilimits.MaxBlocksPerPage),
 		kinds:       protocol.ListEventKinds(),
@@ -81,7 +94,9 @@ func (l *Ledger) downloadPage(ctx context.Context, query pageQuery, send request
 		if query.preferred == nil {
 			l.pool.Prefer(answer.Endpoint)
 		}
-		err = l.downloadMissingBodies(ctx, answer.Value[len(answer.Value)-1])
+		if !query.isOutlined {
+			err = l.downloadMissingBodies(ctx, answer.Value[len(answer.Value)-1])
+		}
 	}
 	switch {
 	case err != nil && query.isCopying:
@@ -94,10 +109,11 @@ func (l *Ledger) downloadPage(ctx context.Context, query pageQuery, send request
 
 func (l *Ledger) newPageRequest(query pageQuery) request[[]*EncodedBlock] {
 	message := &proofrelayv1.GetBlockEventsRequest{
-		FirstHeight:     query.firstHeight,
-		MaxBlocks:       uint32(cmp.Or(query.maxBlocks, apilimits.MaxBlocksPerPage)),
-		WaitMs:          uint32(hedgeDelay.Milliseconds()),
-		OmitLargeBodies: true,
+		FirstHeight:        query.firstHeight,
+		MaxBlocks:          uint32(cmp.Or(query.maxBlocks, apilimits.MaxBlocksPerPage)),
+		WaitMs:             uint32(hedgeDelay.Milliseconds()),
+		OmitLargeBodies:    true,
+		OutlineLargeBlocks: query.isOutlined,
 	}
 	if query.isFollowing {
 		message.WaitMs = uint32(longPollDuration.Milliseconds())
@@ -166,6 +182,9 @@ func (l *Ledger) verifyPage(
 			}
 			if block.selectKinds(query.kinds); len(block.missingIndexes) > 0 && index < len(messages)-1 {
 				return fmt.Errorf("event %d of height %d has no body", block.missingIndexes[0], header.Height())
+			}
+			if query.isOutlined {
+				block.readOutline(messages[index])
 			}
 			blocks[index] = block
 			return nil

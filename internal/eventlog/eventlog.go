@@ -30,6 +30,14 @@ func DescribeEvents(events []protocol.EncodedEvent) []EventInfo {
 	return infos
 }
 
+// EventOutline is an endpoint's unverified claim about an event whose body it has omitted.
+type EventOutline struct {
+	// EntriesHash is the event's leaf under protocol.Trailer.EntriesRoot.
+	EntriesHash protocol.Hash
+	// Entry is the only entry of a BatchReceived.
+	Entry []byte
+}
+
 // EventPosition identifies an event.
 type EventPosition struct {
 	Height     uint64

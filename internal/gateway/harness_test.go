@@ -118,6 +118,8 @@ type fakeNetwork struct {
 	faults [4]validatorFaults
 	// isSourcePaused pauses every validator of Kestrel.
 	isSourcePaused atomic.Bool
+	// withheldBodies may hold a function of the ledger ID and the height, which makes GetEventBodies fail.
+	withheldBodies atomic.Value
 	// retained is the heights that the validators of both ledgers have.
 	retained atomic.Pointer[retainedHeights]
 }
@@ -219,6 +221,16 @@ func (s fakeService) GetStatus(context.Context, *connect.Request[proofrelayv1.Ge
 		LedgerId: s.validator.ledgerID, NetworkId: s.validator.network.file.NetworkID.String(),
 		Height: retained.Last, EarliestHeight: retained.First, RetainedRanges: ranges,
 	}), nil
+}
+
+func (s fakeService) GetEventBodies(
+	ctx context.Context, request *connect.Request[proofrelayv1.GetEventBodiesRequest],
+) (*connect.Response[proofrelayv1.GetEventBodiesResponse], error) {
+	isWithheld, isSet := s.validator.network.withheldBodies.Load().(func(string, uint64) bool)
+	if isSet && isWithheld(s.validator.ledgerID, request.Msg.GetHeight()) {
+		return nil, connect.NewError(connect.CodeUnavailable, nil)
+	}
+	return s.Service.GetEventBodies(ctx, request)
 }
 
 func (s fakeService) WaitForBlock(

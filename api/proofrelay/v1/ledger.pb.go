@@ -138,10 +138,14 @@ func (x *Rejection) GetReason() string {
 
 // Event is one leaf under a block's events_root. It has either body or body_hash.
 type Event struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Kind          uint32                 `protobuf:"varint,1,opt,name=kind,proto3" json:"kind,omitempty"`
-	Body          []byte                 `protobuf:"bytes,2,opt,name=body,proto3" json:"body,omitempty"`
-	BodyHash      []byte                 `protobuf:"bytes,3,opt,name=body_hash,json=bodyHash,proto3" json:"body_hash,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Kind     uint32                 `protobuf:"varint,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	Body     []byte                 `protobuf:"bytes,2,opt,name=body,proto3" json:"body,omitempty"`
+	BodyHash []byte                 `protobuf:"bytes,3,opt,name=body_hash,json=bodyHash,proto3" json:"body_hash,omitempty"`
+	// Only in an outline, for an event without its body: its leaf hash under entries_root.
+	EntriesHash []byte `protobuf:"bytes,4,opt,name=entries_hash,json=entriesHash,proto3" json:"entries_hash,omitempty"`
+	// Only in an outline, for a batch_received event without its body: the body without the packets.
+	Entry         []byte `protobuf:"bytes,5,opt,name=entry,proto3" json:"entry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -193,6 +197,20 @@ func (x *Event) GetBody() []byte {
 func (x *Event) GetBodyHash() []byte {
 	if x != nil {
 		return x.BodyHash
+	}
+	return nil
+}
+
+func (x *Event) GetEntriesHash() []byte {
+	if x != nil {
+		return x.EntriesHash
+	}
+	return nil
+}
+
+func (x *Event) GetEntry() []byte {
+	if x != nil {
+		return x.Entry
 	}
 	return nil
 }
@@ -1449,8 +1467,11 @@ type GetBlockEventsRequest struct {
 	// If set, and a block's selected bodies above 4 KiB total more than 8 MiB, that block ends the
 	// response and has their hashes instead. GetEventBodies returns them, from any validator.
 	OmitLargeBodies bool `protobuf:"varint,5,opt,name=omit_large_bodies,json=omitLargeBodies,proto3" json:"omit_large_bodies,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If set, and a block's selected bodies above 4 KiB total more than 2 MiB, that block ends the response and is an
+	// outline: each event without a body has entries_hash and entry, which prove the block's credits.
+	OutlineLargeBlocks bool `protobuf:"varint,6,opt,name=outline_large_blocks,json=outlineLargeBlocks,proto3" json:"outline_large_blocks,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GetBlockEventsRequest) Reset() {
@@ -1514,6 +1535,13 @@ func (x *GetBlockEventsRequest) GetWaitMs() uint32 {
 func (x *GetBlockEventsRequest) GetOmitLargeBodies() bool {
 	if x != nil {
 		return x.OmitLargeBodies
+	}
+	return false
+}
+
+func (x *GetBlockEventsRequest) GetOutlineLargeBlocks() bool {
+	if x != nil {
+		return x.OutlineLargeBlocks
 	}
 	return false
 }
@@ -2999,11 +3027,13 @@ const file_proofrelay_v1_ledger_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x14\n" +
 	"\x05field\x18\x02 \x01(\tR\x05field\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\tR\x05value\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"L\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\x85\x01\n" +
 	"\x05Event\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x1b\n" +
-	"\tbody_hash\x18\x03 \x01(\fR\bbodyHash\"k\n" +
+	"\tbody_hash\x18\x03 \x01(\fR\bbodyHash\x12!\n" +
+	"\fentries_hash\x18\x04 \x01(\fR\ventriesHash\x12\x14\n" +
+	"\x05entry\x18\x05 \x01(\fR\x05entry\"k\n" +
 	"\vBlockEvents\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06header\x18\x02 \x01(\fR\x06header\x12,\n" +
@@ -3109,14 +3139,15 @@ const file_proofrelay_v1_ledger_proto_rawDesc = "" +
 	"\ffirst_height\x18\x02 \x01(\x04R\vfirstHeight\x12\x1f\n" +
 	"\vlast_height\x18\x03 \x01(\x04R\n" +
 	"lastHeight\x12C\n" +
-	"\x0fsearched_ranges\x18\x04 \x03(\v2\x1a.proofrelay.v1.HeightRangeR\x0esearchedRanges\"\xb4\x01\n" +
+	"\x0fsearched_ranges\x18\x04 \x03(\v2\x1a.proofrelay.v1.HeightRangeR\x0esearchedRanges\"\xe6\x01\n" +
 	"\x15GetBlockEventsRequest\x12!\n" +
 	"\ffirst_height\x18\x01 \x01(\x04R\vfirstHeight\x12\x1d\n" +
 	"\n" +
 	"max_blocks\x18\x02 \x01(\rR\tmaxBlocks\x12\x14\n" +
 	"\x05kinds\x18\x03 \x03(\rR\x05kinds\x12\x17\n" +
 	"\await_ms\x18\x04 \x01(\rR\x06waitMs\x12*\n" +
-	"\x11omit_large_bodies\x18\x05 \x01(\bR\x0fomitLargeBodies\"L\n" +
+	"\x11omit_large_bodies\x18\x05 \x01(\bR\x0fomitLargeBodies\x120\n" +
+	"\x14outline_large_blocks\x18\x06 \x01(\bR\x12outlineLargeBlocks\"L\n" +
 	"\x16GetBlockEventsResponse\x122\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x1a.proofrelay.v1.BlockEventsR\x06blocks\"T\n" +
 	"\x15GetEventBodiesRequest\x12\x16\n" +

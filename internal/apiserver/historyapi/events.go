@@ -134,6 +134,12 @@ func (s *Service) loadPageBlock(ctx context.Context, height uint64, query *proof
 	if err != nil {
 		return nil, 0, err
 	}
+	if query.GetOutlineLargeBlocks() {
+		selected, _ := block.selectBodies(&proofrelayv1.GetBlockEventsRequest{Kinds: query.GetKinds()})
+		if events, err = s.buildOutline(ctx, block, selected); events != nil || err != nil {
+			return events, apilimits.EventPageBytes, err
+		}
+	}
 	eventIndexes, omittedBytes := block.selectBodies(query)
 	events, err = s.buildBlockEvents(ctx, block, eventIndexes)
 	return events, block.estimateSize(eventIndexes) + omittedBytes, err

@@ -42,11 +42,13 @@ type Source interface {
 type Service struct {
 	source Source
 	blocks *eventlog.BlockCache[*sharedBlock]
+	// outlines holds the results of describeEntries.
+	outlines *eventlog.BlockCache[[]*proofrelayv1.Event]
 }
 
 // New returns the Service of source.
 func New(source Source) *Service {
-	return &Service{source: source, blocks: eventlog.NewBlockCache[*sharedBlock]()}
+	return &Service{source: source, blocks: eventlog.NewBlockCache[*sharedBlock](), outlines: eventlog.NewBlockCache[[]*proofrelayv1.Event]()}
 }
 
 // CheckFinalized fails if height is above the latest that may be served. A store can be ahead of that.

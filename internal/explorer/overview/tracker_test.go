@@ -178,7 +178,7 @@ func BenchmarkCountTransfer(b *testing.B) {
 		block, err := index.NewBlock(signer.GetBlock(height).Header,
 			[]protocol.EncodedEvent{protocol.EncodeEvent(sent), protocol.EncodeEvent(delivery), protocol.EncodeEvent(newAcknowledgement(sent))})
 		require.NoError(b, err)
-		require.NoError(b, indexes[0].AddBlocks([]*index.VerifiedBlock{block}, func() {}))
+		require.NoError(b, indexes[0].AddBlocks([]*index.VerifiedBlock{block}))
 	}
 	for b.Loop() {
 		hasMore, err := NewTracker(indexes[0], testRoute, time.Second).CountBlocks(nil)

@@ -96,6 +96,11 @@ type Batch struct{ batch *pebble.Batch }
 // NewBatch returns an empty Batch.
 func (d *Disk) NewBatch() Batch { return Batch{d.database.NewBatch()} }
 
+// NewBatchWithSize returns an empty Batch that has room for byteCount bytes.
+func (d *Disk) NewBatchWithSize(byteCount int) Batch {
+	return Batch{d.database.NewBatchWithSize(byteCount)}
+}
+
 // Set stores value under key.
 func (b Batch) Set(key, value []byte) { _ = b.batch.Set(key, value, nil) }
 

@@ -3,6 +3,10 @@
 // A few pollers wait for the next block at different endpoints, and the first that hears of it downloads
 // it, so a paused endpoint delays nothing. A follower that is far behind jumps to the tip, and the
 // backfill copies the skipped blocks afterwards, newest first.
+//
+// A large block first arrives as an outline, which proves its credits and settlements. It then becomes the head, and
+// the pollers turn to the next block. Its bodies follow concurrently with those of other blocks, the executions
+// before the rest. It becomes the tip once it and all earlier blocks are complete in memory.
 package follow
 
 import (
@@ -36,8 +40,8 @@ const maxCatchUpBlocks = 16
 type Observer struct {
 	// OnOutcomes is called once the block's credits and settlements can be proven.
 	OnOutcomes func(block *index.VerifiedBlock)
-	// OnIndexed is called once every query sees the block.
-	OnIndexed func(block *index.VerifiedBlock)
+	// OnExecutions is called once the block's transactions can be found and proven.
+	OnExecutions func(block *index.VerifiedBlock)
 }
 
 // Options configures a Follower.
@@ -51,7 +55,7 @@ type Options struct {
 	Registerer prometheus.Registerer
 }
 
-// Tip is the latest followed block. It is immutable. Before the first block, only Replaced is set.
+// Tip is the latest block that has reached some stage. It is immutable. Before the first block, only Replaced is set.
 type Tip struct {
 	Height  uint64
 	Header  *upstream.Header
@@ -62,6 +66,8 @@ type Tip struct {
 	Replaced chan struct{}
 	// commitTime caches Header.CommitTime, which sorts the votes.
 	commitTime time.Time
+	// completed is closed when the block has become the tip or is abandoned.
+	completed chan struct{}
 }
 
 // Follower is safe for concurrent use.
@@ -74,11 +80,9 @@ type Follower struct {
 	// initialHeight is the index's latest height at the start.
 	initialHeight uint64
 
-	// tipMutex serializes the writers of tip.
-	tipMutex sync.Mutex
-	tip      atomic.Pointer[Tip]
-	// isIndexing is set while a verified block above the tip is being written.
-	isIndexing    atomic.Bool
+	// headMutex serializes the writers of head. Those of tip wait for each other's Tip.completed.
+	headMutex     sync.Mutex
+	head, tip     atomic.Pointer[Tip]
 	downloadCount atomic.Int32
 	// unavailableUpstream holds the heights that the backfill has given up for now.
 	unavailableUpstream atomic.Pointer[eventlog.Ranges]
@@ -101,13 +105,18 @@ func New(options Options) *Follower {
 		logLimiter:    rate.Sometimes{Interval: 10 * time.Second},
 	}
 	f.tip.Store(&Tip{Replaced: make(chan struct{})})
+	f.head.Store(&Tip{Replaced: make(chan struct{}), completed: make(chan struct{})})
+	close(f.GetHead().completed)
 	f.unavailableUpstream.Store(new(eventlog.Ranges))
 	f.batchFailures.Store(new(batchFailureMap))
 	f.metrics = newMetrics(f)
 	return f
 }
 
-// GetTip returns the latest followed block.
+// GetHead returns the latest block whose credits and settlements can be proven. It is never below the tip.
+func (f *Follower) GetHead() *Tip { return f.head.Load() }
+
+// GetTip returns the latest block that every query sees.
 func (f *Follower) GetTip() *Tip { return f.tip.Load() }
 
 // GetIndexedHeight returns the height of the tip or, until there is one, the latest that an earlier process indexed.
@@ -128,40 +137,40 @@ func (f *Follower) Run(ctx context.Context) error {
 	})
 	group.Go(func() error { return f.copySettledBatches(ctx) })
 	group.Go(func() error { return f.maintainHistory(ctx) })
+	group.Go(func() error { return f.Index.RunWriter(ctx) })
 	return group.Wait()
 }
 
-// advanceTip downloads blocks toward announcedHeight, which only endpoint vouches for. A failed download is
-// not an error, because the pollers start another.
-func (f *Follower) advanceTip(ctx context.Context, endpoint *client.Endpoint, announcedHeight uint64) error {
-	tip := f.GetTip()
-	if announcedHeight <= tip.Height {
-		return nil
+// advanceHead downloads blocks toward announcedHeight, which only endpoint vouches for. After a failed download, the
+// pollers start another.
+func (f *Follower) advanceHead(ctx context.Context, group *errgroup.Group, endpoint *client.Endpoint, announcedHeight uint64) {
+	head := f.GetHead()
+	if announcedHeight <= head.Height {
+		return
 	}
-	firstHeight := tip.Height + 1
-	if tip.Height == 0 || announcedHeight-tip.Height > maxCatchUpBlocks {
+	firstHeight := head.Height + 1
+	if head.Height == 0 || announcedHeight-head.Height > maxCatchUpBlocks {
 		firstHeight = announcedHeight
 	}
-	setChanges := tip.SetChanges
-	blocks, err := f.Source.DownloadBlocks(ctx, endpoint, firstHeight, int(announcedHeight-firstHeight)+1)
-	if err == nil && firstHeight > tip.Height+1 {
-		setChanges, err = f.Source.DownloadSetChanges(ctx, blocks[0].Header)
+	downloadCtx, cancel := context.WithTimeout(ctx, downloadTimeout)
+	defer cancel()
+	setChanges := head.SetChanges
+	blocks, err := f.Source.DownloadFreshBlocks(downloadCtx, endpoint, firstHeight, int(announcedHeight-firstHeight)+1)
+	if err == nil && firstHeight > head.Height+1 {
+		setChanges, err = f.Source.DownloadSetChanges(downloadCtx, blocks[0].Header)
 	}
 	if err != nil {
 		f.logDownloadFailure(firstHeight, err)
 		f.pool.Suspend(endpoint, err)
-		return nil
+		return
 	}
 	for _, block := range blocks {
 		isListed := len(setChanges) > 0 && setChanges[len(setChanges)-1].Height() == block.Height()
 		if block.Header.ChangesValidators() && !isListed {
 			setChanges = append(slices.Clip(setChanges), &upstream.Header{Header: block.Header, Encoded: block.EncodedHeader})
 		}
-		if err := f.publishBlock(block, setChanges); err != nil {
-			return err
-		}
+		f.publishBlock(ctx, group, block, setChanges)
 	}
-	return nil
 }
 
 func (f *Follower) logDownloadFailure(height uint64, err error) {
@@ -170,50 +179,47 @@ func (f *Follower) logDownloadFailure(height uint64, err error) {
 	}
 }
 
-// publishBlock indexes block and makes it the tip, unless another poller was faster.
-func (f *Follower) publishBlock(block *index.VerifiedBlock, setChanges []*upstream.Header) error {
-	f.tipMutex.Lock()
-	defer f.tipMutex.Unlock()
-	previous := f.GetTip()
+// publishBlock makes fresh the head and starts its completion, unless another poller was faster.
+func (f *Follower) publishBlock(ctx context.Context, group *errgroup.Group, fresh *upstream.FreshBlock, setChanges []*upstream.Header) {
+	f.headMutex.Lock()
+	defer f.headMutex.Unlock()
+	block, previous := fresh.VerifiedBlock, f.GetHead()
 	if block.Height() <= previous.Height {
-		return nil
+		return
 	}
-	f.isIndexing.Store(true)
-	defer f.isIndexing.Store(false)
-	f.Source.RecordTip(block)
-	if err := f.indexBlocks([]*index.VerifiedBlock{block}); err != nil {
-		return err
-	}
-	tip := &Tip{
+	head := &Tip{
 		Height:     block.Height(),
 		Header:     &upstream.Header{Header: block.Header, Encoded: block.EncodedHeader},
+		Summary:    block.GetSummary(),
 		SetChanges: setChanges,
 		Replaced:   make(chan struct{}),
 		commitTime: block.Header.CommitTime(),
+		completed:  make(chan struct{}),
 	}
-	for _, event := range block.Events {
-		if summary, ok := event.(*protocol.BlockSummary); ok {
-			tip.Summary = summary
-		}
-	}
-	f.tip.Store(tip)
-	f.reports.recordTip(tip.Height)
+	f.Source.RecordTip(block)
+	f.Index.PublishBlock(block)
+	f.head.Store(head)
+	f.reports.recordTip(head.Height)
 	close(previous.Replaced)
-	f.metrics.blockDelay.Observe(time.Since(tip.commitTime).Seconds())
-	return nil
+	f.Observer.OnOutcomes(block)
+	if block.HasExecutions() {
+		f.Observer.OnExecutions(block)
+	}
+	f.metrics.blockDelay.Observe(time.Since(head.commitTime).Seconds())
+	previousCompletion := previous.completed
+	group.Go(func() error {
+		defer close(head.completed)
+		return f.completeBlock(ctx, fresh, head, previousCompletion)
+	})
 }
 
 func (f *Follower) indexBlocks(blocks []*index.VerifiedBlock) error {
-	err := f.Index.AddBlocks(blocks, func() {
-		for _, block := range blocks {
-			f.Observer.OnOutcomes(block)
-		}
-	})
-	if err != nil {
+	if err := f.Index.AddBlocks(blocks); err != nil {
 		return fmt.Errorf("index height %d of ledger %s: %w", blocks[0].Height(), f.Source.ID(), err)
 	}
 	for _, block := range blocks {
-		f.Observer.OnIndexed(block)
+		f.Observer.OnOutcomes(block)
+		f.Observer.OnExecutions(block)
 	}
 	return nil
 }

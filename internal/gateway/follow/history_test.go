@@ -28,7 +28,7 @@ func TestRetentionNeverRemovesTheLatestBlock(t *testing.T) {
 	for height := uint64(1); height <= 3; height++ {
 		block, err := index.NewBlock(ledger.GetBlock(height).Header, ledger.GetBlock(height).Events)
 		require.NoError(t, err)
-		require.NoError(t, indexes[0].AddBlocks([]*index.VerifiedBlock{block}, func() {}))
+		require.NoError(t, indexes[0].AddBlocks([]*index.VerifiedBlock{block}))
 	}
 	b := &backfill{Follower: &Follower{Options: Options{Index: indexes[0], Retention: time.Millisecond}}}
 	b.unavailableUpstream.Store(new(eventlog.Ranges))

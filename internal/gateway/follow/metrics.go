@@ -51,7 +51,7 @@ func newMetrics(f *Follower) metrics {
 	})
 	return metrics{blockDelay: factory.NewHistogram(prometheus.HistogramOpts{
 		Name:    "proofrelay_gateway_block_delay_seconds",
-		Help:    "Time from a block's votes until the gateway has indexed it.",
+		Help:    "Time from a block's votes until the gateway can prove its credits.",
 		Buckets: prometheus.ExponentialBuckets(0.01, 2, 12),
 	})}
 }

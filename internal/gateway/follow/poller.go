@@ -46,13 +46,13 @@ func (f *Follower) runPoller(ctx context.Context, group *errgroup.Group) {
 				_ = poll.Sleep(ctx, failureDelay)
 				break
 			}
-			if tip := f.GetTip(); height > tip.Height {
+			if tip := f.GetHead(); height > tip.Height {
 				f.startDownload(ctx, group, downloadSlot, endpoint, height)
 				waitForReplacement(ctx, tip, pollDuration)
 			} else {
 				f.pool.SuspendFor(endpoint, 0)
 			}
-			isOnTime = !f.isOverdue(f.GetTip()) && !f.pool.IsSuspended(endpoint)
+			isOnTime = !f.isOverdue(f.GetHead()) && !f.pool.IsSuspended(endpoint)
 		}
 		if isAcquired {
 			f.pool.Release(endpoint)
@@ -64,7 +64,7 @@ func (f *Follower) runPoller(ctx context.Context, group *errgroup.Group) {
 func (f *Follower) pollEndpoint(ctx context.Context, endpoint *client.Endpoint) (uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	query := &proofrelayv1.WaitForBlockRequest{AfterHeight: f.GetTip().Height, WaitMs: uint32(pollDuration.Milliseconds())}
+	query := &proofrelayv1.WaitForBlockRequest{AfterHeight: f.GetHead().Height, WaitMs: uint32(pollDuration.Milliseconds())}
 	requestTime := bootclock.Now()
 	answer, err := endpoint.Service.WaitForBlock(ctx, connect.NewRequest(query))
 	if err != nil {
@@ -94,18 +94,15 @@ func (f *Follower) startDownload(
 	default:
 		return
 	}
-	tip := f.GetTip()
+	tip := f.GetHead()
 	earlierCount := f.downloadCount.Add(1) - 1
 	group.Go(func() error {
 		defer func() { <-slot }()
 		defer f.downloadCount.Add(-1)
-		if earlierCount > 0 && waitForReplacement(ctx, tip, time.Duration(earlierCount)*downloadHedgeDelay) ||
-			f.isIndexing.Load() {
-			return nil
+		if earlierCount == 0 || !waitForReplacement(ctx, tip, time.Duration(earlierCount)*downloadHedgeDelay) {
+			f.advanceHead(ctx, group, endpoint, height)
 		}
-		downloadCtx, cancel := context.WithTimeout(ctx, downloadTimeout)
-		defer cancel()
-		return f.advanceTip(downloadCtx, endpoint, height)
+		return nil
 	})
 }
 

@@ -16,8 +16,10 @@ import (
 const (
 	// contactTimeout is how long a gateway that is cut off keeps its wallets waiting.
 	contactTimeout = 2 * time.Second
-	// confirmationTimeout is how long a gateway may lag, for example while it indexes a very large block.
+	// confirmationTimeout is how long the head may lag.
 	confirmationTimeout = 5 * time.Second
+	// bodyTimeout is how long the tip may lag behind the head, whose wallets do not need the missing bodies.
+	bodyTimeout = 30 * time.Second
 	// blockGracePeriod is how long after its slot a block is overdue.
 	blockGracePeriod = time.Second
 )
@@ -120,18 +122,20 @@ func (f *Follower) isOverdue(tip *Tip) bool {
 	return time.Since(f.Source.Schedule().GetNextSlotTime(tip.commitTime)) > blockGracePeriod
 }
 
-// CheckCurrent returns nil if the tip is the ledger's latest block: the schedule expects no later one, or
+// CheckCurrent returns nil if the head is the ledger's latest block: the schedule expects no later one, or
 // the ledger is stalled and its endpoints have none.
 func (f *Follower) CheckCurrent() error {
 	combined := f.reports.combined.Load()
 	tip := f.GetTip()
+	head := f.GetHead()
 	switch {
 	case bootclock.Since(combined.answeredAt) > contactTimeout:
 		return fmt.Errorf("the gateway has had no answer from ledger %s within %s", f.Source.ID(), contactTimeout)
 	case tip.Height == 0:
 		// Every answer about state needs a header, also while the ledger itself has no block.
 		return fmt.Errorf("the gateway has no block of ledger %s yet", f.Source.ID())
-	case bootclock.Since(combined.confirmedAt) > confirmationTimeout && f.isOverdue(tip):
+	case bootclock.Since(combined.confirmedAt) > confirmationTimeout && f.isOverdue(head),
+		head.Height > tip.Height && f.Index.GetIncompleteDuration() > bodyTimeout:
 		return fmt.Errorf("the gateway is catching up with ledger %s from height %d", f.Source.ID(), tip.Height)
 	default:
 		return nil

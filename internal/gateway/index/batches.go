@@ -56,14 +56,10 @@ func (x *Index) FindDelivery(batch *protocol.BatchHeader) (*protocol.BatchReceiv
 // FindSettlement returns OutcomeAcknowledged or OutcomeRefunded for the transfer id, or 0 if its block or its
 // settlement is not stored. id must come from the index, since only its prefix is compared.
 func (x *Index) FindSettlement(id protocol.Hash) (lightclient.Outcome, error) {
-	encoded, err := x.disk.Get(appendTransactionKey(nil, &id))
+	location, err := x.findLocation(&id, 1)
 	if errors.Is(err, disk.ErrNotFound) {
 		return 0, nil
 	}
-	if err != nil {
-		return 0, err
-	}
-	location, err := decodeTransactionLocation(encoded)
 	if err != nil {
 		return 0, err
 	}

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -37,21 +38,26 @@ func encodeDirectory(header []byte, events []eventlog.EventInfo, entryHashes []p
 
 func decodeDirectory(encoded []byte) (*directory, error) {
 	reader := protocol.NewReader(encoded)
-	decoded := &directory{header: reader.ReadBytes("header", protocol.MaxHeaderSize)}
-	decoded.events = make([]eventlog.EventInfo, reader.ReadListCount("events", len(encoded), 2*protocol.HashSize))
-	entryHashes := make([]protocol.Hash, len(decoded.events))
-	for index := range decoded.events {
-		event := &decoded.events[index]
+	header := reader.ReadBytes("header", protocol.MaxHeaderSize)
+	events := make([]eventlog.EventInfo, reader.ReadListCount("events", len(encoded), 2*protocol.HashSize))
+	entryHashes := make([]protocol.Hash, len(events))
+	for index := range events {
+		event := &events[index]
 		event.Kind = protocol.EventKind(reader.ReadUint8("kind"))
 		event.BodyHash = reader.ReadHash("body_hash")
 		entryHashes[index] = reader.ReadHash("entry_hash")
 		event.BodySize = reader.ReadUvarint("body_size")
 		event.BatchID = reader.ReadBatchID()
 	}
-	if decoded.hasEntryTree = len(entryHashes) > 0 && !entryHashes[0].IsZero(); decoded.hasEntryTree {
-		decoded.entryTree = protocol.NewMerkleTree(entryHashes)
+	return newDirectory(header, events, entryHashes), reader.Finish()
+}
+
+func newDirectory(header []byte, events []eventlog.EventInfo, entryHashes []protocol.Hash) *directory {
+	block := &directory{header: header, events: events, hasEntryTree: len(entryHashes) > 0 && !entryHashes[0].IsZero()}
+	if block.hasEntryTree {
+		block.entryTree = protocol.NewMerkleTree(entryHashes)
 	}
-	return decoded, reader.Finish()
+	return block
 }
 
 // findBatchSent returns the index of the BatchSent event of the batch id, or -1.
@@ -81,6 +87,9 @@ func (x *Index) describeMissingHeight(height uint64) error {
 }
 
 func (x *Index) loadDirectory(height uint64) (*directory, error) {
+	if block := x.tail.Load().findBlock(height); block != nil {
+		return block.directory, nil
+	}
 	return x.directories.GetOrLoad(height, func() (*directory, int, error) {
 		encoded, err := x.readBlockKey(height, tableDirectory.EncodeKey(height))
 		if err != nil {
@@ -92,11 +101,25 @@ func (x *Index) loadDirectory(height uint64) (*directory, error) {
 }
 
 func (x *Index) readEvent(position eventlog.EventPosition, kind protocol.EventKind) (protocol.Event, error) {
-	body, err := x.readBlockKey(position.Height, encodeBodyKey(position))
+	if block := x.tail.Load().findBlock(position.Height); block != nil && block.Events[position.EventIndex] != nil {
+		return block.Events[position.EventIndex], nil
+	}
+	body, err := x.readBody(position)
 	if err != nil {
 		return nil, err
 	}
 	return protocol.DecodeEvent(kind, body)
+}
+
+func (x *Index) readBody(position eventlog.EventPosition) ([]byte, error) {
+	block := x.tail.Load().findBlock(position.Height)
+	if block == nil {
+		return x.readBlockKey(position.Height, encodeBodyKey(position))
+	}
+	if body := block.encodedEvents[position.EventIndex].Body; body != nil {
+		return body, nil
+	}
+	return nil, errBodyMissing
 }
 
 func readTypedEvent[E protocol.Event](x *Index, position eventlog.EventPosition) (typed E, err error) {
@@ -130,8 +153,7 @@ func (x *Index) ListEvents(height uint64) ([]eventlog.EventInfo, error) {
 func (x *Index) ReadEventBodies(height uint64, eventIndexes []int) (bodies [][]byte, err error) {
 	bodies = make([][]byte, len(eventIndexes))
 	for index, eventIndex := range eventIndexes {
-		key := encodeBodyKey(eventlog.EventPosition{Height: height, EventIndex: eventIndex})
-		if bodies[index], err = x.readBlockKey(height, key); err != nil {
+		if bodies[index], err = x.readBody(eventlog.EventPosition{Height: height, EventIndex: eventIndex}); err != nil {
 			return nil, err
 		}
 	}
@@ -165,6 +187,9 @@ type blockStamp struct {
 }
 
 func (x *Index) readStamp(height uint64) (blockStamp, error) {
+	if block := x.tail.Load().findBlock(height); block != nil {
+		return blockStamp{time: time.UnixMilli(block.Header.CommitTime().UnixMilli()).UTC(), version: block.Header.Trailer.Version()}, nil
+	}
 	var milliseconds, version uint64
 	encoded, err := x.readBlockKey(height, tableTime.EncodeKey(height))
 	if err == nil {
@@ -208,6 +233,9 @@ func (x *Index) readStatementTime(height uint64) (time.Time, error) {
 
 // readUncachedHeader decodes only the start of a directory, so a statement builds no entry tree and evicts none.
 func (x *Index) readUncachedHeader(height uint64) (*lightclient.Header, error) {
+	if block := x.tail.Load().findBlock(height); block != nil {
+		return block.Header, nil
+	}
 	encoded, err := x.readBlockKey(height, tableDirectory.EncodeKey(height))
 	if err != nil {
 		return nil, err
@@ -238,9 +266,23 @@ type outcomeQuery struct {
 	generation uint64
 }
 
-// findOutcomes returns the stored events of kind about the batch id, in ascending order. All the wallets
-// of a batch ask at the same moment, so the result is cached.
-func (x *Index) findOutcomes(kind protocol.EventKind, id protocol.BatchID) ([]eventlog.EventPosition, error) {
+// findOutcomes returns the events of kind about the batch id, in ascending order. If sourceHeight, the height that sent
+// the batch or 0, is recent, it reads only memory.
+func (x *Index) findOutcomes(kind protocol.EventKind, id protocol.BatchID, sourceHeight uint64) ([]eventlog.EventPosition, error) {
+	recent, isExhaustive := x.tail.Load().findOutcomes(outcomeKey{kind: kind, batchID: id}, sourceHeight)
+	if isExhaustive {
+		return recent, nil
+	}
+	written, err := x.findWrittenOutcomes(kind, id)
+	positions := slices.Concat(written, recent)
+	slices.SortFunc(positions, func(left, right eventlog.EventPosition) int {
+		return cmp.Or(cmp.Compare(left.Height, right.Height), cmp.Compare(left.EventIndex, right.EventIndex))
+	})
+	return slices.Compact(positions), err
+}
+
+// findWrittenOutcomes caches its result, because all the wallets of a batch ask at the same moment.
+func (x *Index) findWrittenOutcomes(kind protocol.EventKind, id protocol.BatchID) ([]eventlog.EventPosition, error) {
 	query := outcomeQuery{kind: kind, batchID: id, generation: x.outcomeGeneration.Load()}
 	positions, isCached := x.outcomes.Peek(query)
 	if isCached {
@@ -266,7 +308,7 @@ func (x *Index) FindBatchEvents(
 	id protocol.BatchID,
 ) ([]eventlog.EventPosition, eventlog.Ranges, error) {
 	searched := x.GetRanges()
-	positions, err := x.findOutcomes(kind, id)
+	positions, err := x.findOutcomes(kind, id, 0)
 	searched = x.excludePruned(searched)
 	isUnsearched := func(position eventlog.EventPosition) bool { return !searched.Contains(position.Height) }
 	return slices.DeleteFunc(slices.Clone(positions), isUnsearched), searched, err

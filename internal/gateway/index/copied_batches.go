@@ -21,7 +21,7 @@ func (x *Index) AddCopiedBatch(sent *protocol.BatchSent) error {
 
 // FindSentBatch is ReadSentBatch that also finds a batch of AddCopiedBatch.
 func (x *Index) FindSentBatch(height uint64, id protocol.BatchID) (*protocol.BatchSent, error) {
-	// The copy is read first, because it is deleted only after its block is written. The block has all packets.
+	// The block has all packets, and a copy may not.
 	body, err := x.readBlockKey(height, encodeCopiedBatchKey(height, id))
 	if sent, err := x.ReadSentBatch(height, id); !errors.Is(err, eventlog.ErrPruned) {
 		return sent, err

@@ -82,6 +82,8 @@ func (x *Index) loadCoverage() error {
 		}
 	}
 	x.coverage.Store(loaded)
+	x.ranges.Store(&loaded.ranges)
+	x.recentIDs.state.Store(&filterState{lastUnfilteredHeight: x.GetLatestRange().Last})
 	return x.retrySettlements()
 }
 
@@ -130,7 +132,13 @@ func (x *Index) Sync() error {
 }
 
 // GetRanges returns exactly the indexed heights.
-func (x *Index) GetRanges() eventlog.Ranges { return x.coverage.Load().ranges }
+func (x *Index) GetRanges() eventlog.Ranges { return *x.ranges.Load() }
+
+func (x *Index) updateRanges(change func(eventlog.Ranges) eventlog.Ranges) {
+	x.tailMutex.Lock()
+	defer x.tailMutex.Unlock()
+	x.ranges.Store(new(change(x.GetRanges())))
+}
 
 // GetLatestRange returns the newest indexed heights that have no gap. It is empty before the first block.
 func (x *Index) GetLatestRange() eventlog.HeightRange {
@@ -142,7 +150,7 @@ func (x *Index) GetLatestRange() eventlog.HeightRange {
 }
 
 // extendCoverage adds heights, whose other keys are written, and resolves every settlement that it can.
-func (x *Index) extendCoverage(heights eventlog.HeightRange, settlements []settlement) error {
+func (x *Index) extendCoverage(heights eventlog.Ranges, settlements []settlement) error {
 	x.coverageMutex.Lock()
 	defer x.coverageMutex.Unlock()
 	previous := x.coverage.Load()
@@ -150,7 +158,17 @@ func (x *Index) extendCoverage(heights eventlog.HeightRange, settlements []settl
 	isAffected := func(entry *settlement) bool {
 		return heights.Contains(entry.Height) || heights.Contains(entry.sourceHeight)
 	}
-	return x.resolveSettlements(previous.ranges.Union(heights), slices.Concat(previous.unresolved, settlements), isAffected)
+	addHeights := func(ranges eventlog.Ranges) eventlog.Ranges {
+		for _, added := range heights {
+			ranges = ranges.Union(added)
+		}
+		return ranges
+	}
+	if err := x.resolveSettlements(addHeights(previous.ranges), slices.Concat(previous.unresolved, settlements), isAffected); err != nil {
+		return err
+	}
+	x.updateRanges(addHeights)
+	return nil
 }
 
 // retrySettlements writes the balance changes of the unresolved settlements whose batches have been copied.

@@ -85,7 +85,7 @@ func addHeights(t require.TestingT, x *Index, ledger *ledgertest.Ledger, heights
 		finalized := ledger.GetBlock(height)
 		block, err := NewBlock(finalized.Header, finalized.Events)
 		require.NoError(t, err)
-		require.NoError(t, x.AddBlocks([]*VerifiedBlock{block}, func() {}))
+		require.NoError(t, x.AddBlocks([]*VerifiedBlock{block}))
 	}
 }
 

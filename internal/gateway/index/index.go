@@ -7,6 +7,7 @@ package index
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -73,6 +74,16 @@ type Index struct {
 	networkID    protocol.Hash
 	counterparty *Index
 
+	// tailMutex serializes the writers of tail and of ranges.
+	tailMutex sync.Mutex
+	tail      atomic.Pointer[tail]
+	// ranges holds the heights of coverage and the complete blocks of tail.
+	ranges atomic.Pointer[eventlog.Ranges]
+	// writeMutex admits one write of the tail at a time.
+	writeMutex     sync.Mutex
+	blockCompleted chan struct{}
+	recentIDs      idFilter
+
 	// coverageMutex serializes the writers of coverage.
 	coverageMutex sync.Mutex
 	coverage      atomic.Pointer[coverage]
@@ -106,6 +117,8 @@ func openIndex(filesystem vfs.FS, directory string, route protocol.Route, logger
 		return nil, addRepairStep(err, directory)
 	}
 	x := &Index{disk: database, path: directory, ledgerID: route.SourceID, networkID: route.NetworkID, directories: newDirectoryCache()}
+	x.tail.Store(new(tail))
+	x.blockCompleted = make(chan struct{}, 1)
 	// lru.New fails only for a size that is not positive.
 	x.events, _ = lru.New[eventlog.EventPosition, func() (*provableEvent, error)](maxCachedEvents)
 	x.outcomes, _ = lru.New[outcomeQuery, []eventlog.EventPosition](maxCachedOutcomes)
@@ -173,8 +186,11 @@ func (x *Index) checkFormat(networkID protocol.Hash) error {
 	}
 }
 
-// Close closes the database, and returns its first failure. No other method may be running.
-func (x *Index) Close() error { return addRepairStep(x.disk.Close(), x.path) }
+// Close writes the tail, closes the database, and returns its first failure. No other method may be running.
+func (x *Index) Close() error {
+	err := x.WriteTail()
+	return addRepairStep(cmp.Or(x.disk.Close(), err), x.path)
+}
 
 // GetAvailableBytes returns the free space of the file system, or 0 if it is unknown.
 func (x *Index) GetAvailableBytes() uint64 { return x.disk.GetAvailableBytes() }

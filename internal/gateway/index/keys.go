@@ -5,7 +5,6 @@ import (
 	"math"
 
 	"github.com/proofrelay/proofrelay/internal/eventlog"
-	"github.com/proofrelay/proofrelay/internal/fileio/disk"
 	"github.com/proofrelay/proofrelay/internal/statement"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -38,7 +37,7 @@ func appendChangeBound(buffer []byte, address *protocol.Address, height uint64) 
 func getChangeHeight(key []byte) uint64 { return binary.BigEndian.Uint64(key[changePrefixSize:]) }
 
 // newChangeWriter returns a visitor that adds the changes of the event at position to batch.
-func newChangeWriter(batch disk.Batch, position eventlog.EventPosition) statement.Visitor {
+func newChangeWriter(batch keyWriter, position eventlog.EventPosition) statement.Visitor {
 	var key, value []byte
 	return func(change *statement.Change) {
 		key = appendChangeBound(key[:0], &change.Address, position.Height)

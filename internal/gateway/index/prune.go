@@ -16,6 +16,9 @@ const deletionsPerBatch = 4096
 // PruneBelow removes the blocks below firstHeight, but see pin. It reads every key by transaction and by address, so
 // the caller should let a fraction of the retention period pass between calls.
 func (x *Index) PruneBelow(ctx context.Context, firstHeight uint64) error {
+	if err := x.WriteTail(); err != nil {
+		return err
+	}
 	pins, err := x.updatePins(ctx, firstHeight)
 	if err != nil {
 		return err
@@ -51,6 +54,12 @@ func (x *Index) shrinkCoverage(firstHeight uint64) error {
 	x.coverageMutex.Lock()
 	defer x.coverageMutex.Unlock()
 	previous := x.coverage.Load()
+	x.updateRanges(func(ranges eventlog.Ranges) eventlog.Ranges {
+		return ranges.Subtract(eventlog.HeightRange{Last: firstHeight - 1})
+	})
+	x.updateTail(func(blocks tail) tail {
+		return slices.DeleteFunc(blocks, func(block *tailBlock) bool { return block.isWritten && block.Height() < firstHeight })
+	})
 	isPruned := func(entry settlement) bool { return entry.Height < firstHeight }
 	return x.storeCoverage(&coverage{
 		ranges:     previous.ranges.Intersect(eventlog.HeightRange{First: firstHeight, Last: math.MaxUint64}),

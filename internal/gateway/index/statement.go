@@ -96,6 +96,9 @@ func decodeStatementCursor(text string, origin cursorOrigin) (*statementCursor, 
 // ReadStatement returns one page. It fails with eventlog.ErrPruned unless the index has every change of
 // the selected heights.
 func (x *Index) ReadStatement(query StatementQuery) (page *StatementPage, err error) {
+	if err := cmp.Or(x.WriteTail(), x.counterparty.WriteTail()); err != nil {
+		return nil, err
+	}
 	var cursor *statementCursor
 	page = new(StatementPage)
 	if query.Cursor == "" {
@@ -174,7 +177,7 @@ func (x *Index) findLastHeight(query StatementQuery) (uint64, error) {
 		return query.Heights.Last, nil
 	}
 	selected := eventlog.HeightRange{First: query.Heights.First, Last: cmp.Or(query.Heights.Last, math.MaxUint64)}
-	for _, indexed := range x.GetRanges().Intersect(selected) {
+	for _, indexed := range x.coverage.Load().ranges.Intersect(selected) {
 		// A block's time is in the next header, which the last block of a range may lack.
 		indexed.Last--
 		endHeight, err := x.findBoundary(query.Schedule, indexed, query.EndTime)

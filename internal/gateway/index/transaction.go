@@ -28,7 +28,7 @@ type Transaction struct {
 
 // GetTransaction returns the transaction id with OutcomeIncluded, or nil if no stored block executed it.
 func (x *Index) GetTransaction(id protocol.Hash) (*Transaction, error) {
-	transaction, err := x.loadTransaction(id)
+	transaction, err := x.loadTransaction(id, 1)
 	if ranges := x.GetRanges(); err == nil && len(ranges) > 0 && transaction.Height() < ranges[0].First {
 		// The block is pinned. Its transfer's credit may be pruned, so only a settlement tells the state.
 		var outcome lightclient.Outcome
@@ -44,7 +44,13 @@ func (x *Index) GetTransaction(id protocol.Hash) (*Transaction, error) {
 
 // GetInclusion is GetTransaction that also returns a pinned transfer whose current state is unknown.
 func (x *Index) GetInclusion(id protocol.Hash) (*Transaction, error) {
-	return ignoreMissing(x.loadTransaction(id))
+	return x.GetInclusionSince(id, 1)
+}
+
+// GetInclusionSince is GetInclusion for a transaction that is not valid below firstHeight. If that is recent, it needs
+// no database read to find nothing.
+func (x *Index) GetInclusionSince(id protocol.Hash, firstHeight uint64) (*Transaction, error) {
+	return ignoreMissing(x.loadTransaction(id, firstHeight))
 }
 
 func ignoreMissing(transaction *Transaction, err error) (*Transaction, error) {
@@ -55,20 +61,35 @@ func ignoreMissing(transaction *Transaction, err error) (*Transaction, error) {
 }
 
 // HasTransaction reports whether a stored block is known to have executed the transaction id.
-func (x *Index) HasTransaction(id protocol.Hash) bool {
-	_, err := x.disk.Get(appendTransactionKey(nil, &id))
+func (x *Index) HasTransaction(id protocol.Hash) bool { return x.HasTransactionSince(id, 1) }
+
+// HasTransactionSince is to HasTransaction what GetInclusionSince is to GetInclusion.
+func (x *Index) HasTransactionSince(id protocol.Hash, firstHeight uint64) bool {
+	_, err := x.findLocation(&id, firstHeight)
 	return err == nil
 }
 
-func (x *Index) loadTransaction(id protocol.Hash) (*Transaction, error) {
-	encoded, err := x.disk.Get(appendTransactionKey(nil, &id))
+// findLocation returns the location of a transaction with the prefix of id, or disk.ErrNotFound.
+func (x *Index) findLocation(id *protocol.Hash, firstHeight uint64) (transactionLocation, error) {
+	if location, isFound := x.tail.Load().findTransaction(id); isFound {
+		return location, nil
+	}
+	if !x.recentIDs.mayContain(id, firstHeight) {
+		return transactionLocation{}, disk.ErrNotFound
+	}
+	encoded, err := x.disk.Get(appendTransactionKey(nil, id))
+	if err != nil {
+		return transactionLocation{}, err
+	}
+	return decodeTransactionLocation(encoded)
+}
+
+func (x *Index) loadTransaction(id protocol.Hash, firstHeight uint64) (*Transaction, error) {
+	location, err := x.findLocation(&id, firstHeight)
 	if err != nil {
 		return nil, err
 	}
-	t := &Transaction{index: x, Outcome: lightclient.OutcomeIncluded}
-	if t.location, err = decodeTransactionLocation(encoded); err != nil {
-		return nil, err
-	}
+	t := &Transaction{index: x, location: location, Outcome: lightclient.OutcomeIncluded}
 	if t.inclusion, err = t.loadOwnEvent(t.location.inclusion); err != nil {
 		return nil, err
 	}
@@ -172,7 +193,12 @@ func (t *Transaction) findBatchEvent(
 	if t.Kind != protocol.OperationTransfer {
 		return nil, nil
 	}
-	positions, err := ledger.findOutcomes(kind, t.BatchID())
+	// A recovery can lower the light client's height, so only a recent batch may rely on it.
+	var recentHeight uint64
+	if t.index.tail.Load().findBlock(t.Height()) != nil {
+		recentHeight = t.Height()
+	}
+	positions, err := ledger.findOutcomes(kind, t.BatchID(), recentHeight)
 	if err != nil {
 		return nil, err
 	}

@@ -70,6 +70,9 @@ type uncreditedSearch struct {
 // ReadUncredited returns one page of the transfers that were saved within GetLatestRange.
 func (x *Index) ReadUncredited(query UncreditedQuery) (*UncreditedPage, error) {
 	heights := x.GetLatestRange()
+	if err := x.WriteTail(); err != nil {
+		return nil, err
+	}
 	s := &uncreditedSearch{index: x, query: query}
 	s.start.Height = heights.Last + 1
 	if query.Cursor != "" {

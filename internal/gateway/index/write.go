@@ -1,71 +1,31 @@
 package index
 
 import (
-	"errors"
-	"fmt"
-
 	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/fileio/disk"
-	"github.com/proofrelay/proofrelay/internal/parallel"
 	"github.com/proofrelay/proofrelay/internal/statement"
-	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// VerifiedBlock is a verified block with all its events. It is immutable.
-type VerifiedBlock struct {
-	Header        *lightclient.Header
-	EncodedHeader []byte
-	Events        []protocol.Event
-
-	encodedEvents []protocol.EncodedEvent
-	// entryHashes holds the leaves of Trailer.EntriesRoot. They are zero in a version 1 block.
-	entryHashes []protocol.Hash
+// AddBlocks writes complete blocks to the database without passing them through the tail.
+func (x *Index) AddBlocks(blocks []*VerifiedBlock) error {
+	return x.writeBlocks(blocks, getAllWorkers())
 }
 
-// NewBlock decodes events, which the caller has verified to be all those of header, with their bodies.
-func NewBlock(header *lightclient.Header, events []protocol.EncodedEvent) (*VerifiedBlock, error) {
-	block := &VerifiedBlock{
-		Header:        header,
-		EncodedHeader: header.Encode(),
-		Events:        make([]protocol.Event, len(events)),
-		encodedEvents: events,
-		entryHashes:   make([]protocol.Hash, len(events)),
-	}
-	err := runInParallel(len(events), func(index int) (err error) {
-		block.Events[index], err = protocol.DecodeEvent(events[index].Kind, events[index].Body)
-		if err == nil && header.Trailer.Version() > protocol.Version1 {
-			block.entryHashes[index] = protocol.HashEventEntries(block.Events[index])
-		}
-		return err
-	})
-	if err != nil {
-		return nil, fmt.Errorf("decode the events of height %d: %w", header.Height(), err)
-	}
-	return block, nil
-}
-
-// Height returns the block's height.
-func (b *VerifiedBlock) Height() uint64 { return b.Header.Height() }
-
-// AddBlocks indexes one or more blocks of consecutive heights. It calls onOutcomesStored as soon as their
-// credits and settlements can be proven, which takes a few keys per batch. The keys per transfer follow.
-func (x *Index) AddBlocks(blocks []*VerifiedBlock, onOutcomesStored func()) error {
-	err := x.writeInParallel(len(blocks), func(index int, batch disk.Batch) error {
-		writeEvents(batch, blocks[index])
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	x.outcomeGeneration.Add(1)
-	onOutcomesStored()
-
-	var writers []func(disk.Batch) error
+func (x *Index) writeBlocks(blocks []*VerifiedBlock, workerCount int) error {
+	var tasks []func(keyWriter) error
 	var settlements []settlement
+	var heights eventlog.Ranges
 	inbound := protocol.Route{SourceID: x.counterparty.ledgerID, DestinationID: x.ledgerID}
 	for _, block := range blocks {
-		payments := joinPayments(block)
+		heights = heights.Union(eventlog.HeightRange{First: block.Height(), Last: block.Height()})
+		tasks = append(tasks, func(batch keyWriter) error {
+			x.recentIDs.addBlock(block)
+			writeEvents(batch, block)
+			return nil
+		})
+		payments := locatePayments(block)
+		payments.transfers = statement.JoinTransfers(block.Events)
 		joined := statement.JoinSettlements(block.Events)
 		for eventIndex, event := range block.Events {
 			position := eventlog.EventPosition{Height: block.Height(), EventIndex: eventIndex}
@@ -73,23 +33,14 @@ func (x *Index) AddBlocks(blocks []*VerifiedBlock, onOutcomesStored func()) erro
 				settlements = append(settlements, settlement{EventPosition: position, sourceHeight: settled.Batch.SourceHeight, Settlement: joined[settled]})
 				continue
 			}
-			writers = append(
-				writers,
-				func(batch disk.Batch) error { return payments.writeEntries(batch, position, event, inbound) },
-			)
+			tasks = append(tasks, func(batch keyWriter) error { return payments.writeEntries(batch, position, event, inbound) })
 		}
 	}
-	err = x.writeInParallel(len(writers), func(index int, batch disk.Batch) error { return writers[index](batch) })
-	if err != nil {
+	if err := x.writeSorted(tasks, workerCount); err != nil {
 		return err
 	}
-	return x.extendCoverage(eventlog.HeightRange{First: blocks[0].Height(), Last: blocks[len(blocks)-1].Height()}, settlements)
-}
-
-func runInParallel(count int, work func(index int) error) error {
-	failures := make([]error, count)
-	parallel.ForEach(count, func(index int) { failures[index] = work(index) })
-	return errors.Join(failures...)
+	x.outcomeGeneration.Add(1)
+	return x.extendCoverage(heights, settlements)
 }
 
 // writeInParallel commits one batch per index. Pebble inserts concurrent batches concurrently.
@@ -103,7 +54,7 @@ func (x *Index) writeInParallel(count int, fillBatch func(index int, batch disk.
 	})
 }
 
-func writeEvents(batch disk.Batch, block *VerifiedBlock) {
+func writeEvents(batch keyWriter, block *VerifiedBlock) {
 	height := block.Height()
 	infos := eventlog.DescribeEvents(block.encodedEvents)
 	for eventIndex, info := range infos {
@@ -129,10 +80,10 @@ type blockPayments struct {
 	sends             map[protocol.Hash]entryPosition
 }
 
-func joinPayments(block *VerifiedBlock) *blockPayments {
+// locatePayments leaves transfers unset, which only the keys by address need.
+func locatePayments(block *VerifiedBlock) *blockPayments {
 	payments := &blockPayments{
 		batchEventIndexes: map[protocol.BatchID]int{},
-		transfers:         statement.JoinTransfers(block.Events),
 		sends:             map[protocol.Hash]entryPosition{},
 	}
 	for eventIndex, event := range block.Events {
@@ -150,7 +101,7 @@ func joinPayments(block *VerifiedBlock) *blockPayments {
 
 // writeEntries adds the keys by transaction and by address of one event.
 func (p *blockPayments) writeEntries(
-	batch disk.Batch, position eventlog.EventPosition, event protocol.Event, inbound protocol.Route,
+	batch keyWriter, position eventlog.EventPosition, event protocol.Event, inbound protocol.Route,
 ) error {
 	writeChange := newChangeWriter(batch, position)
 	switch event := event.(type) {
@@ -159,7 +110,6 @@ func (p *blockPayments) writeEntries(
 	case *protocol.BatchSent:
 		transfers := p.transfers[event.Batch.BatchID]
 		batch.Set(encodeBatchKey(position.Height, statement.ComputeBatchDigest(&event.Batch)), transfers.ConcatenateIDs())
-		batch.Delete(encodeCopiedBatchKey(position.Height, event.Batch.BatchID))
 		return statement.VisitSent(event, transfers, writeChange)
 	case *protocol.BatchReceived:
 		return statement.VisitReceived(event, inbound, writeChange)
@@ -170,7 +120,7 @@ func (p *blockPayments) writeEntries(
 }
 
 func (p *blockPayments) writeLocations(
-	batch disk.Batch,
+	batch keyWriter,
 	position eventlog.EventPosition,
 	event *protocol.TransactionsIncluded,
 ) {
@@ -180,16 +130,18 @@ func (p *blockPayments) writeLocations(
 		location := transactionLocation{
 			height:    position.Height,
 			inclusion: entryPosition{eventIndex: position.EventIndex, entryIndex: index},
-			payment:   p.sends[transaction.ID],
-		}
-		if transaction.Kind == protocol.OperationTransfer {
-			location.payment = entryPosition{
-				eventIndex: p.batchEventIndexes[transaction.BatchID],
-				entryIndex: transaction.PacketIndex,
-			}
+			payment:   p.findPayment(transaction),
 		}
 		key = appendTransactionKey(key[:0], &transaction.ID)
 		value = location.appendEncoding(value[:0])
 		batch.Set(key, value)
 	}
+}
+
+// findPayment returns the position of the packet or the send of transaction, or zero for another kind.
+func (p *blockPayments) findPayment(transaction *protocol.IncludedTransaction) entryPosition {
+	if transaction.Kind == protocol.OperationTransfer {
+		return entryPosition{eventIndex: p.batchEventIndexes[transaction.BatchID], entryIndex: transaction.PacketIndex}
+	}
+	return p.sends[transaction.ID]
 }

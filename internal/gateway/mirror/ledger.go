@@ -59,8 +59,8 @@ func NewPair(lifetime context.Context, options Options) (pair Pair) {
 			Source: l.Source,
 			Index:  l.Index,
 			Observer: follow.Observer{
-				OnOutcomes: l.announceOutcomes,
-				OnIndexed:  l.announceExecutions,
+				OnOutcomes:   l.announceOutcomes,
+				OnExecutions: l.announceExecutions,
 			},
 			Retention:  options.Retention,
 			Logger:     options.Logger.With("ledger", remote.ID()),

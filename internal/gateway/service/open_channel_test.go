@@ -59,7 +59,7 @@ func mirrorKestrel(t *testing.T, pair *ledgertest.Pair, savingBlock *ledgertest.
 	}
 	block, err := index.NewBlock(savingBlock.Header, savingBlock.Events)
 	require.NoError(t, err)
-	require.NoError(t, indexes[0].AddBlocks([]*index.VerifiedBlock{block}, func() {}))
+	require.NoError(t, indexes[0].AddBlocks([]*index.VerifiedBlock{block}))
 	file := networkfile.Build(pair.Genesis, map[string][]string{"kestrel": {"http://kestrel.invalid"}, "osprey": {"http://osprey.invalid"}})
 	remote, err := client.New(file, client.WithHTTPClient(&http.Client{Transport: provingValidator{block: pair.Kestrel.GetBlock(pair.Kestrel.Height())}}))
 	require.NoError(t, err)

@@ -64,6 +64,10 @@ func (g *Gateway) GetStatement(
 	if err := admitStatement(ctx, query.Limit, message.GetIncludeProofs()); err != nil {
 		return nil, err
 	}
+	// Writing the tail can reveal settlements whose batches are still to be copied.
+	if err := ledger.Index.WriteTail(); err != nil {
+		return nil, err
+	}
 	// The backfill is checked first, since it may finish during the read.
 	errBackfill := ledger.CheckBatchBackfill(eventlog.HeightRange{Last: cmp.Or(query.Heights.Last, math.MaxUint64)})
 	page, err := ledger.Index.ReadStatement(query)

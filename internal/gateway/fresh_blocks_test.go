@@ -1,0 +1,36 @@
+package gateway
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/eventlog"
+	"github.com/proofrelay/proofrelay/lightclient"
+)
+
+func TestCreditOfALargeBlockDoesNotWaitForItsBodies(t *testing.T) {
+	t.Parallel()
+	ctx := newTestContext(t)
+	const transfersPerBlock = 32 * 1000
+	network := startFakeNetwork(t, syntheticShape{batchesPerBlock: 32, packetsPerBatch: 1000}, 1)
+	g := startGateway(t, Options{Network: network.file})
+	g.waitForCoverage(ctx, t, isCurrentWith(eventlog.HeightRange{First: 1, Last: 1}))
+
+	// Block 2 stays incomplete on both ledgers, and Osprey's block 3 too.
+	network.withheldBodies.Store(func(ledgerID string, height uint64) bool { return ledgerID == "osprey" || height == 2 })
+	stream := g.openStream(ctx, t, &proofrelayv1.WatchTransactionRequest{
+		Id: deriveTransferID(2 * transfersPerBlock).String(), Until: proofrelayv1.TransactionState_TRANSACTION_STATE_CREDITED,
+	})
+	requireNextState(t, stream, "UNKNOWN")
+	network.setHeights(1, 3)
+	for stream.Receive() && stream.Msg().GetState() != proofrelayv1.TransactionState_TRANSACTION_STATE_CREDITED {
+	}
+	require.NoError(t, stream.Err())
+	require.Equal(t, lightclient.OutcomeCredited, verifyTransferProof(t, network.file, stream.Msg().GetProof()).Outcome)
+	g.waitForCoverage(ctx, t, isCurrentWith(eventlog.HeightRange{First: 1, Last: 1}))
+
+	network.withheldBodies.Store(func(string, uint64) bool { return false })
+	g.waitForCoverage(ctx, t, isCurrentWith(eventlog.HeightRange{First: 1, Last: 3}))
+}
