@@ -61,6 +61,7 @@ func TestTipDatedInTheFutureAgesFromItsArrival(t *testing.T) {
 	f := &Follower{Options: Options{Source: &upstream.Source{Ledger: sdk.Ledgers()[0]}}, reports: newReportTable(1)}
 	synctest.Test(t, func(t *testing.T) {
 		f.tip.Store(&Tip{Height: 5, commitTime: time.Now().Add(48 * time.Hour)})
+		f.head.Store(f.GetTip())
 		f.reports.addReport(nil, &proofrelayv1.WaitForBlockResponse{Height: 5}, bootclock.Now())
 		f.reports.recordTip(5)
 		f.reports.combined.Store(&endpointReport{answeredAt: bootclock.Now()})
