@@ -204,7 +204,7 @@ func TestPrunedOutcomeIsNotReportedAsUnpaid(t *testing.T) {
 	n.waitForBacklog(0)
 	indexedID := n.executeOperations(n.newTransfer("indexed"))
 	n.waitForDetail(indexedID, "^finalized")
-	n.killProcesses(n.server)
+	require.NoError(t, n.server.Stop())
 	prunedID := n.executeOperations(n.newTransfer("pruned"))
 	prunedHeight := n.waitUntilNextBlocksArePruned()
 
