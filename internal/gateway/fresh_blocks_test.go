@@ -13,8 +13,8 @@ import (
 func TestCreditOfALargeBlockDoesNotWaitForItsBodies(t *testing.T) {
 	t.Parallel()
 	ctx := newTestContext(t)
-	const transfersPerBlock = 32 * 1000
-	network := startFakeNetwork(t, syntheticShape{batchesPerBlock: 32, packetsPerBatch: 1000}, 1)
+	const transfersPerBlock = 48 * 1000
+	network := startFakeNetwork(t, syntheticShape{batchesPerBlock: 48, packetsPerBatch: 1000}, 1)
 	g := startGateway(t, Options{Network: network.file})
 	g.waitForCoverage(ctx, t, isCurrentWith(eventlog.HeightRange{First: 1, Last: 1}))
 

@@ -130,7 +130,11 @@ func (l *syntheticLedger) buildEvents(height uint64) (events []protocol.Event) {
 		sent, _, all := l.buildBatch((l.refundedSourceHeight - 1) * batchCount)
 		events = append(events, &protocol.BatchSettled{Batch: sent.Batch, Acknowledged: protocol.NewBitmap(l.packetsPerBatch), Refunded: all})
 	}
-	return append(events, new(protocol.BlockSummary))
+	summary := new(protocol.BlockSummary)
+	if !l.isSource && !l.isTimedOut {
+		summary.ClientHeight = height
+	}
+	return append(events, summary)
 }
 
 func (l *syntheticLedger) getBlock(height uint64) *syntheticBlock {
