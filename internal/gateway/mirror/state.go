@@ -3,7 +3,6 @@ package mirror
 import (
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"time"
 
@@ -175,42 +174,4 @@ func (l *Ledger) GetParameters(ctx context.Context, minHeight uint64) (*Paramete
 	}
 	l.parameters.Store(parameters)
 	return parameters, nil
-}
-
-// Balances is the proven balances of one account.
-type Balances struct {
-	upstream.BalanceProof
-	Coins []protocol.Coin
-}
-
-// GetBalances returns the balances of address at the latest height, which is at least minHeight.
-func (l *Ledger) GetBalances(ctx context.Context, address protocol.Address, minHeight uint64) (balances Balances, err error) {
-	if minHeight, err = l.WaitForHeight(ctx, minHeight); err != nil {
-		return balances, err
-	}
-	if balances.BalanceProof, err = l.Source.ProveBalances(ctx, address, minHeight); err != nil {
-		return balances, err
-	}
-	balances.Coins = make([]protocol.Coin, len(balances.Balances))
-	for index, balance := range balances.Balances {
-		balances.Coins[index].Amount = balance.Amount
-		if balances.Coins[index].Denom, err = l.getDenomName(ctx, int(balance.DenomIndex), balances.Header.Height()); err != nil {
-			return balances, err
-		}
-	}
-	return balances, nil
-}
-
-// getDenomName names a denom that exists at height. Denoms are only appended, so any list that has it will do.
-func (l *Ledger) getDenomName(ctx context.Context, denomIndex int, height uint64) (name string, err error) {
-	parameters := l.parameters.Load()
-	if parameters == nil || denomIndex >= len(parameters.Decoded.Denoms) {
-		if parameters, err = l.GetParameters(ctx, height); err != nil {
-			return "", err
-		}
-	}
-	if denomIndex >= len(parameters.Decoded.Denoms) {
-		return "", errors.New("the network file lacks a denom of the ledger")
-	}
-	return parameters.Decoded.Denoms[denomIndex].Name, nil
 }

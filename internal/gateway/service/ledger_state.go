@@ -13,6 +13,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/apiserver/historyapi"
 	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/gateway/follow"
+	"github.com/proofrelay/proofrelay/internal/gateway/mirror"
 	"github.com/proofrelay/proofrelay/internal/telemetry"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -91,6 +92,11 @@ func (s *Ledger) GetBalances(
 	if err != nil {
 		return nil, err
 	}
+	return connect.NewResponse(DescribeBalances(balances)), nil
+}
+
+// DescribeBalances returns the API's form of balances.
+func DescribeBalances(balances mirror.Balances) *proofrelayv1.GetBalancesResponse {
 	response := &proofrelayv1.GetBalancesResponse{
 		Height: balances.Header.Height(),
 		Header: balances.Header.Encoded,
@@ -99,7 +105,7 @@ func (s *Ledger) GetBalances(
 	for _, coin := range balances.Coins {
 		response.Balances = append(response.Balances, &proofrelayv1.Coin{Denom: coin.Denom, Amount: coin.Amount.String()})
 	}
-	return connect.NewResponse(response), nil
+	return response
 }
 
 // GetBalanceProofs implements LedgerService.

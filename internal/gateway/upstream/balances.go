@@ -38,13 +38,11 @@ type BalancePage struct {
 	balances [][]lightclient.Balance
 }
 
-// balanceBatch has page or err once done is closed.
+// balanceBatch has one callback for each address.
 type balanceBatch struct {
 	addresses [][]byte
+	callbacks []func(BalanceProof, error)
 	minHeight uint64
-	done      chan struct{}
-	page      *BalancePage
-	err       error
 }
 
 type balanceQueue struct {
@@ -55,30 +53,14 @@ type balanceQueue struct {
 	sendTime time.Time
 }
 
-// ProveBalances returns the balances of address at minHeight or later.
-func (s *Source) ProveBalances(ctx context.Context, address protocol.Address, minHeight uint64) (BalanceProof, error) {
-	batch, position := s.enqueueAddress(address, minHeight)
-	select {
-	case <-ctx.Done():
-		return BalanceProof{}, context.Cause(ctx)
-	case <-batch.done:
-	}
-	if batch.err != nil {
-		return BalanceProof{}, batch.err
-	}
-	return BalanceProof{
-		Header:   batch.page.Header,
-		Proof:    batch.page.Proofs[position],
-		Balances: batch.page.balances[position],
-	}, nil
-}
-
-func (s *Source) enqueueAddress(address protocol.Address, minHeight uint64) (batch *balanceBatch, position int) {
+// RequestBalances passes the balances of address at minHeight or later to deliver, which must not block. One goroutine
+// calls all functions of a request, so the wallets of a block need none of their own.
+func (s *Source) RequestBalances(address protocol.Address, minHeight uint64, deliver func(BalanceProof, error)) {
 	s.balances.mutex.Lock()
 	defer s.balances.mutex.Unlock()
-	batch = s.balances.open
+	batch := s.balances.open
 	if batch == nil || len(batch.addresses) == maxCoalescedAddresses {
-		batch = &balanceBatch{done: make(chan struct{})}
+		batch = new(balanceBatch)
 		s.balances.open = batch
 		delay := min(max(time.Until(s.balances.sendTime)+balanceInterval, 0), balanceInterval)
 		s.balances.sendTime = time.Now().Add(delay)
@@ -86,7 +68,7 @@ func (s *Source) enqueueAddress(address protocol.Address, minHeight uint64) (bat
 	}
 	batch.addresses = append(batch.addresses, address[:])
 	batch.minHeight = max(batch.minHeight, minHeight)
-	return batch, len(batch.addresses) - 1
+	batch.callbacks = append(batch.callbacks, deliver)
 }
 
 func (s *Source) sendBalanceBatch(batch *balanceBatch) {
@@ -98,8 +80,14 @@ func (s *Source) sendBalanceBatch(batch *balanceBatch) {
 	ctx, cancel := context.WithTimeout(s.lifetime, requestTimeout)
 	defer cancel()
 	query := &proofrelayv1.GetBalanceProofsRequest{Addresses: batch.addresses, SinglePage: true}
-	batch.page, batch.err = callUpstream(ctx, s, "GetBalances", s.newBalancesRequest(query, batch.minHeight))
-	close(batch.done)
+	page, err := callUpstream(ctx, s, "GetBalances", s.newBalancesRequest(query, batch.minHeight))
+	for index, deliver := range batch.callbacks {
+		if err != nil {
+			deliver(BalanceProof{}, err)
+		} else {
+			deliver(BalanceProof{Header: page.Header, Proof: page.Proofs[index], Balances: page.balances[index]}, nil)
+		}
+	}
 }
 
 // ProveBalancePage answers query, whose addresses must have the right size. Without a height in query, the

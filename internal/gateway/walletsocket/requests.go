@@ -31,7 +31,7 @@ func (s *socket) startRequest(request *proofrelayv1.WalletRequest) error {
 	case *proofrelayv1.WalletRequest_Submit:
 		answerRequest(s, requestID, body.Submit, s.submitTransaction)
 	case *proofrelayv1.WalletRequest_GetBalances:
-		answerRequest(s, requestID, body.GetBalances, s.getBalances)
+		return s.answerBalances(requestID, body.GetBalances)
 	case *proofrelayv1.WalletRequest_ListSetChanges:
 		answerRequest(s, requestID, body.ListSetChanges, s.listSetChanges)
 	default:
@@ -40,24 +40,32 @@ func (s *socket) startRequest(request *proofrelayv1.WalletRequest) error {
 	return nil
 }
 
-// answerRequest runs handle in the background if it can. Otherwise the socket's later requests wait, since refusing
-// this one would fail a wallet that was accepted.
-func answerRequest[Query any](s *socket, requestID uint32, query Query, handle func(Query) (*proofrelayv1.WalletResponse, error)) {
-	sendAnswer := func() {
-		response, err := handle(query)
-		s.sendResult(requestID, response, err)
-	}
+// runRequest calls start, which must arrange one call of finish. If too many requests are running, it waits for that
+// call. The socket's later requests then wait too, since refusing this one would fail a wallet that was accepted.
+func (s *socket) runRequest(start func(finish func())) {
 	if s.runningCount.Load() >= maxSocketRequests || !s.backgroundRequests.TryAcquire(1) {
-		sendAnswer()
+		finished := make(chan struct{})
+		start(func() { close(finished) })
+		<-finished
 		return
 	}
 	s.runningCount.Add(1)
-	go func() {
-		defer s.recoverPanic()
-		defer s.backgroundRequests.Release(1)
-		defer s.runningCount.Add(-1)
-		sendAnswer()
-	}()
+	start(func() {
+		s.runningCount.Add(-1)
+		s.backgroundRequests.Release(1)
+	})
+}
+
+// answerRequest runs handle on a goroutine of its own.
+func answerRequest[Query any](s *socket, requestID uint32, query Query, handle func(Query) (*proofrelayv1.WalletResponse, error)) {
+	s.runRequest(func(finish func()) {
+		go func() {
+			defer s.recoverPanic()
+			defer finish()
+			response, err := handle(query)
+			s.sendResult(requestID, response, err)
+		}()
+	})
 }
 
 // answerTips answers and writes on the reader's goroutine if that needs no validator. Waking another thread costs more
@@ -92,13 +100,27 @@ func (s *socket) submitTransaction(query *proofrelayv1.SubmitTransaction) (*proo
 	return &proofrelayv1.WalletResponse{Response: &proofrelayv1.WalletResponse_SubmitResult{SubmitResult: answer.GetResults()[0]}}, nil
 }
 
-func (s *socket) getBalances(query *proofrelayv1.GetBalancesRequest) (*proofrelayv1.WalletResponse, error) {
-	ledger, _, err := s.Ledgers.ParseAddress(query.GetAddress())
+// answerBalances needs no goroutine, because all wallets that one block credits ask at once.
+func (s *socket) answerBalances(requestID uint32, query *proofrelayv1.GetBalancesRequest) error {
+	ledger, address, err := s.Ledgers.ParseAddress(query.GetAddress())
 	if err != nil {
-		return nil, err
+		return err
 	}
-	answer, err := callLedger(s.ctx, ledger, (*service.Ledger).GetBalances, query)
-	return &proofrelayv1.WalletResponse{Response: &proofrelayv1.WalletResponse_Balances{Balances: answer}}, err
+	if err := ledger.Follower.CheckCurrent(); err != nil {
+		return connect.NewError(connect.CodeUnavailable, err)
+	}
+	s.runRequest(func(finish func()) {
+		ledger.RequestBalances(s.ctx, address, query.GetMinHeight(), func(balances mirror.Balances, err error) {
+			defer s.recoverPanic()
+			defer finish()
+			response := new(proofrelayv1.WalletResponse)
+			if err == nil {
+				response.Response = &proofrelayv1.WalletResponse_Balances{Balances: service.DescribeBalances(balances)}
+			}
+			s.sendResult(requestID, response, err)
+		})
+	})
+	return nil
 }
 
 // callLedger calls a method of LedgerService under the condition that its HTTP route has.

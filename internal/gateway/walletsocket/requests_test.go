@@ -26,7 +26,7 @@ func TestOneSocketHasABoundedNumberOfRunningRequests(t *testing.T) {
 			}
 		}()
 		synctest.Wait()
-		assert.EqualValues(t, 257, startedCount.Load(), "the last request runs on the reader's goroutine")
+		assert.EqualValues(t, 257, startedCount.Load(), "the reader waits for the last request")
 		close(answered)
 		synctest.Wait()
 		assert.EqualValues(t, maxBackgroundRequests, startedCount.Load())
