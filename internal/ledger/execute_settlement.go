@@ -59,7 +59,7 @@ func (s *State) mayRefund(relay *Relay) bool {
 // tallySettlements tallies, against the parent state, those of relays that have to parse their packets.
 func (e *execution) tallySettlements(relays []*Relay) {
 	settlements := slices.DeleteFunc(slices.Clone(relays), func(relay *Relay) bool {
-		return relay.getLane() != settlementLane || !(e.table.hasFlowLimits || e.base.mayRefund(relay))
+		return relay.getLane() != settlementLane || (!e.table.hasFlowLimits && !e.base.mayRefund(relay))
 	})
 	tallies := make([]*settlementTally, len(settlements))
 	parallel.ForEach(len(settlements), func(index int) {
