@@ -25,6 +25,8 @@ const (
 type boundedTable[K comparable, V any] struct {
 	entries   *simplelru.LRU[K, tableEntry[V]]
 	byteCount int
+	// onOverflow, if set, receives each value that is evicted because of maxTableBytes.
+	onOverflow func(value V)
 }
 
 type tableEntry[V any] struct {
@@ -54,6 +56,9 @@ func (t *boundedTable[K, V]) storeValue(key K, value V, byteCount int) {
 		_, oldest, found := t.entries.GetOldest()
 		if !found || (t.byteCount <= maxTableBytes && entry.storeTime.Sub(oldest.storeTime) < maxIdleDuration) {
 			return
+		}
+		if t.byteCount > maxTableBytes && t.onOverflow != nil {
+			t.onOverflow(oldest.value)
 		}
 		t.entries.RemoveOldest()
 	}

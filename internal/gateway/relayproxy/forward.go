@@ -68,10 +68,25 @@ type forwardedTable struct {
 	mutex    sync.Mutex
 	items    *boundedTable[protocol.RelayKey, *forwardedItem]
 	requests senders.RequestSchedule
+	// A validator's pool holds a larger backlog than items does. If the gateway asked for an evicted delivery at once, its
+	// upload would evict the next one, without end. pooledUntil therefore has the time until which it counts as pooled.
+	pooledUntil *boundedTable[protocol.RelayKey, time.Time]
 }
 
-func newForwardedTable() *forwardedTable {
-	return &forwardedTable{items: newBoundedTable[protocol.RelayKey, *forwardedItem](), requests: senders.NewRequestSchedule()}
+// newForwardedTable returns the table of a ledger with blockInterval. A validator that falsely accepts a delivery which is
+// then evicted delays it by that much.
+func newForwardedTable(blockInterval time.Duration) *forwardedTable {
+	table := &forwardedTable{
+		items:       newBoundedTable[protocol.RelayKey, *forwardedItem](),
+		requests:    senders.NewRequestSchedule(),
+		pooledUntil: newBoundedTable[protocol.RelayKey, time.Time](),
+	}
+	table.items.onOverflow = func(item *forwardedItem) {
+		if item.key.Kind == protocol.RelayReceiveBatch && isPooled(item.result) {
+			table.pooledUntil.storeValue(item.key, time.Now().Add(blockInterval), 0)
+		}
+	}
+	return table
 }
 
 // beginAttempt returns the offer for item. It requires the table's mutex.
@@ -155,11 +170,14 @@ func sendItems(ctx context.Context, endpoint *upstream.Endpoint, items []*forwar
 	return results, nil
 }
 
-func newUploadAnswer(result *proofrelayv1.RelayResult) validatorAnswer {
+func isPooled(result *proofrelayv1.RelayResult) bool {
 	status := result.GetStatus()
-	isConclusive := status == proofrelayv1.RelayStatus_RELAY_STATUS_ACCEPTED || status == proofrelayv1.RelayStatus_RELAY_STATUS_KNOWN
+	return status == proofrelayv1.RelayStatus_RELAY_STATUS_ACCEPTED || status == proofrelayv1.RelayStatus_RELAY_STATUS_KNOWN
+}
+
+func newUploadAnswer(result *proofrelayv1.RelayResult) validatorAnswer {
 	// A later pruning with the same progress can still delete a retained receipt.
-	return validatorAnswer{result: result, isConclusive: isConclusive && result.GetReason() != string(ledger.ReasonPruned)}
+	return validatorAnswer{result: result, isConclusive: isPooled(result) && result.GetReason() != string(ledger.ReasonPruned)}
 }
 
 func newForwardedItem(source *uploadItem, headers *headerChain) *forwardedItem {

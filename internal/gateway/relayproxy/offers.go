@@ -94,6 +94,7 @@ func (t *forwardedTable) answerOffers(sender *senders.Sender, offers []relayapi.
 	defer t.mutex.Unlock()
 	for index, offer := range offers {
 		switch item := t.findCovering(offer); {
+		case item == nil && now.Before(t.pooledUntil.findValue(offer.Key)):
 		case item == nil || !t.defersOffer(item, offer, now):
 			answers[index] = relayapi.AnswerMissingKey(t.requests, sender, isResponsive, offer, now)
 		case item.result == nil:

@@ -112,7 +112,7 @@ func New(ctx context.Context, options Options) *Proxy {
 		waitingQueries:      senders.NewWaitLimit(maxWaitingQueries, exemptWaitingQueries),
 		verifications:       senders.NewQueue(senders.CountVerificationSlots()),
 		answers:             newAnswerCache(),
-		forwarded:           newForwardedTable(),
+		forwarded:           newForwardedTable(ledger.Schedule().BlockInterval),
 		ingressBytes: factory.NewCounter(prometheus.CounterOpts{
 			Name: "proofrelay_gateway_relay_ingress_bytes_total", Help: "Bytes of uploads received from relayers.",
 		}),
