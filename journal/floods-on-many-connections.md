@@ -15,11 +15,9 @@
 **Cause.** Each connection may exceed [its address's limit](throttled-uploads-delay-other-ledger.md) by a few requests, so enough
 connections fill the address's share of the memory. A saturated gateway refuses every new WebSocket, whoever causes the load.
 
-**Fix.** None was built.
+**Fix.** WebSockets are no longer refused: a saturated gateway [sheds the heavy addresses first](shed-heavy-addresses.md). The relayer still is.
 
 - The server cannot tell a relayer's new connection from a flooding one of its address. Without the exemption, one connection could
   refuse that relayer.
-- A saturated gateway could admit the addresses that use little. But in an ordinary [overload](gateway-overload.md) every wallet is one,
-  so it would shed nothing. That needs a scheduler of CPU time by address.
 
-**Tests.** `TestKnownBugFloodOnManyConnectionsRefusesARelayerOfItsAddress` and `TestKnownBugFloodOfOneAddressRefusesWebSocketsOfAnother`.
+**Tests.** `TestKnownBugFloodOnManyConnectionsRefusesARelayerOfItsAddress` and `TestFloodOfOneAddressRefusesNoWebSocketOfAnother`.

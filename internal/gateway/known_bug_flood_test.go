@@ -5,7 +5,6 @@ package gateway
 import (
 	"context"
 	"io"
-	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -25,14 +24,6 @@ const (
 	floodConnectionCount = 1000
 	probeCount           = 20
 )
-
-// newHTTP2Client returns a client with a connection of its own.
-func newHTTP2Client(t *testing.T) *http.Client {
-	httpTransport := &http.Transport{Protocols: new(http.Protocols), MaxConnsPerHost: 1}
-	httpTransport.Protocols.SetUnencryptedHTTP2(true)
-	t.Cleanup(httpTransport.CloseIdleConnections)
-	return &http.Client{Transport: httpTransport}
-}
 
 // countRefusalsDuringFlood repeats sendRequest, requestCount at a time on each flooding connection. Meanwhile it
 // calls sendProbe with new connections, and returns how many of those calls got resource_exhausted.
@@ -112,33 +103,4 @@ func TestKnownBugFloodOnManyConnectionsRefusesARelayerOfItsAddress(t *testing.T)
 		}
 		require.Zero(t, countRefusalsDuringFlood(t, 8, sendQuery, sendQuery), "BUG: a gateway refused queries for a flood from their address")
 	})
-}
-
-// See journal/floods-on-many-connections.md.
-func TestKnownBugFloodOfOneAddressRefusesWebSocketsOfAnother(t *testing.T) {
-	t.Setenv("GOMAXPROCS", "1") // It applies to the devnet's processes.
-	d := startGatewayDevnet(t, protocol.LatestVersion)
-	d.gateway.openSocket(t, "")
-	ctx, cancel := context.WithCancel(newTestContext(t))
-	var flood sync.WaitGroup
-	defer flood.Wait()
-	defer cancel()
-	dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
-	for range 100 {
-		httpClient := newHTTP2Client(t)
-		httpClient.Transport.(*http.Transport).DialContext = dialer.DialContext
-		service := proofrelayv1connect.NewGatewayServiceClient(httpClient, d.gateway.url)
-		for range 200 {
-			flood.Go(func() {
-				for ctx.Err() == nil {
-					_, _ = service.GetTips(ctx, connect.NewRequest(new(proofrelayv1.GetTipsRequest)))
-				}
-			})
-		}
-	}
-	for range 3 * probeCount {
-		time.Sleep(200 * time.Millisecond)
-		_, err := d.gateway.dialSocket(t, "", nil)
-		require.NoError(t, err, "BUG: a WebSocket was refused for a flood from another address")
-	}
 }

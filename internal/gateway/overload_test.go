@@ -103,11 +103,14 @@ func TestEventStreamReportsALagWithStatus200(t *testing.T) {
 	require.Contains(t, string(body), "event: failure\ndata: {\"code\":\"unavailable\"")
 }
 
-func TestSaturatedGatewayRefusesNewWatchesAndKeepsOthersThroughALag(t *testing.T) {
+func TestSaturatedGatewayRefusesItsHeaviestClientAndKeepsOthersThroughALag(t *testing.T) {
 	t.Parallel()
 	ctx := newTestContext(t)
 	var queueLength atomic.Int64
-	g, network := startCurrentGateway(t, Options{getRunQueueLength: func() int { return int(queueLength.Load()) }})
+	g, network := startCurrentGateway(t, Options{
+		TrustedProxies:    []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")},
+		getRunQueueLength: func() int { return int(queueLength.Load()) },
+	})
 	waitForReadiness := func(expectedStatus int, expectedRetryAfter string) {
 		require.NoError(t, poll.WaitUntil(ctx, 10*time.Millisecond, func() bool {
 			response, err := http.Get(g.url + "/readyz")
@@ -119,6 +122,10 @@ func TestSaturatedGatewayRefusesNewWatchesAndKeepsOthersThroughALag(t *testing.T
 	socket := g.openSocket(t, "")
 	require.Equal(t, "UNKNOWN", describeResponse(socket.watchTransfer(6)))
 
+	for range 300 {
+		_, err := g.GetCoverage(ctx, connect.NewRequest(new(proofrelayv1.GetCoverageRequest)))
+		require.NoError(t, err)
+	}
 	queueLength.Store(1 << 20)
 	waitForReadiness(http.StatusOK, "1")
 	stream := g.openStream(ctx, t, &proofrelayv1.WatchTransactionRequest{Id: deriveTransferID(99).String()})
@@ -127,6 +134,8 @@ func TestSaturatedGatewayRefusesNewWatchesAndKeepsOthersThroughALag(t *testing.T
 	require.Equal(t, "resource_exhausted", describeResponse(socket.watchTransfer(7)))
 	_, err := g.dialSocket(t, "", nil)
 	require.ErrorIs(t, err, ws.StatusError(http.StatusTooManyRequests))
+	_, err = g.dialSocket(t, "", http.Header{"X-Forwarded-For": {"192.0.2.1"}})
+	require.NoError(t, err, "a single wallet of another address")
 
 	network.isSourcePaused.Store(true)
 	waitForReadiness(http.StatusServiceUnavailable, "1")

@@ -3,11 +3,13 @@ package gateway
 import (
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -16,6 +18,7 @@ import (
 	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/devnet"
+	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -76,6 +79,27 @@ func TestNginxHoldsManyWalletsAndKeepsAnEventSourceThroughARestart(t *testing.T)
 	getContentType("/readyz")
 	g.stop()
 	require.Equal(t, "text/event-stream", getContentType("/v1/transactions/"+deriveTransferID(99).String()+"/events"))
+}
+
+func TestNginxDoesNotTakeAResponseFasterThanItsClient(t *testing.T) {
+	t.Parallel()
+	const responseBytes = 64 << 20
+	writtenCounts := make(chan int, 1)
+	upstream := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(time.Second))
+		writtenCount, _ := writer.Write(make([]byte, responseBytes))
+		writtenCounts <- writtenCount
+	}))
+	defer upstream.Close()
+	proxied := startNginx(t, upstream.URL)
+	var response *http.Response
+	require.NoError(t, poll.WaitUntil(newTestContext(t), 20*time.Millisecond, func() bool {
+		var err error
+		response, err = http.Get(proxied.url) //nolint:bodyclose // It is closed below.
+		return err == nil
+	}))
+	defer response.Body.Close()
+	require.Less(t, <-writtenCounts, responseBytes/2)
 }
 
 // testNginx reads each stream's first state before the transfer is submitted, which buffering would prevent.

@@ -55,7 +55,8 @@ type HTTP struct {
 func NewHTTP(dial DialFunc, tlsConfig *tls.Config, hasGateways bool) *HTTP {
 	t := &HTTP{tlsConfig: tlsConfig, hasGateways: hasGateways, connections: connectionSet{dial: dial}}
 	if dial == nil {
-		t.connections.dial = (&net.Dialer{Timeout: connectionTimeout}).DialContext
+		// Pings and timeouts find a dead server. TCP's probes would wake an idle device every 15 s.
+		t.connections.dial = (&net.Dialer{Timeout: connectionTimeout, KeepAlive: -1}).DialContext
 		t.findProxy = httpproxy.FromEnvironment().ProxyFunc()
 	}
 	return t

@@ -60,16 +60,29 @@ func requestTips(ctx context.Context, socket *transport.Socket) error {
 
 func TestStatusOfTheUpgradeTellsAnOverloadFromAMissingSocket(t *testing.T) {
 	for statusCode, expected := range map[int]error{
-		http.StatusTooManyRequests:    transport.ErrRefused,
-		http.StatusBadGateway:         transport.ErrRefused,
-		http.StatusServiceUnavailable: transport.ErrRefused,
-		http.StatusOK:                 transport.ErrNoSocket,
-		http.StatusBadRequest:         transport.ErrNoSocket,
-		http.StatusNotFound:           transport.ErrNoSocket,
+		http.StatusTooManyRequests: transport.ErrRefused,
+		http.StatusOK:              transport.ErrNoSocket,
+		http.StatusBadRequest:      transport.ErrNoSocket,
+		http.StatusNotFound:        transport.ErrNoSocket,
 	} {
 		socket := startGateway(t, func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(statusCode) })
 		require.ErrorIs(t, requestTips(t.Context(), socket), expected, statusCode)
 		require.Equal(t, errors.Is(expected, transport.ErrNoSocket), socket.IsUnsupported(), statusCode)
+	}
+}
+
+func TestProxyOfAStoppedGatewayReportsNoOverload(t *testing.T) {
+	for _, statusCode := range []int{http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout} {
+		for _, retryAfter := range []string{"", "1"} {
+			socket := startGateway(t, func(writer http.ResponseWriter, _ *http.Request) {
+				writer.Header().Set("Retry-After", retryAfter)
+				writer.WriteHeader(statusCode)
+			})
+			err := requestTips(t.Context(), socket)
+			require.ErrorContains(t, err, "HTTP status")
+			require.Equal(t, retryAfter != "", errors.Is(err, transport.ErrRefused), statusCode)
+			require.False(t, socket.IsUnsupported(), statusCode)
+		}
 	}
 }
 

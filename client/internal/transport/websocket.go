@@ -69,10 +69,14 @@ func dialWebSocket(ctx context.Context, httpClient *http.Client, url string) (*w
 		return &webSocket{stream: stream, reader: bufio.NewReader(stream)}, nil
 	}
 	_ = response.Body.Close()
-	if response.StatusCode == http.StatusTooManyRequests || response.StatusCode >= http.StatusBadGateway {
+	switch {
+	case response.StatusCode == http.StatusTooManyRequests || response.Header.Get("Retry-After") != "":
 		return nil, fmt.Errorf("%w with HTTP status %d", ErrRefused, response.StatusCode)
+	case response.StatusCode >= http.StatusBadGateway:
+		return nil, fmt.Errorf("the gateway's proxy cannot reach it: HTTP status %d", response.StatusCode)
+	default:
+		return nil, ErrNoSocket
 	}
-	return nil, ErrNoSocket
 }
 
 // isUpgradeAccepted checks response as section 4.1 of RFC 6455 requires, for a request without extensions or subprotocols.

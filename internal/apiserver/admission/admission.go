@@ -79,6 +79,7 @@ type Controller struct {
 	limits      Limits
 	connections connectionTable
 	congestion  *congestionFilter
+	load        loadMeter
 	quotas      [quotaShardCount]*lru.Cache[netip.Addr, *addressQuota]
 	quotaSeed   maphash.Seed
 	readSlots   *semaphore.Weighted
@@ -95,6 +96,7 @@ type Controller struct {
 func NewController(limits Limits, registerer prometheus.Registerer) *Controller {
 	c := &Controller{limits: limits, connections: newConnectionTable(), congestion: newCongestionFilter(), errorWriter: connect.NewErrorWriter()}
 	c.quotaSeed = maphash.MakeSeed()
+	c.load.seed = c.quotaSeed
 	for index := range c.quotas {
 		// New fails only for a size that is not positive.
 		c.quotas[index], _ = lru.New[netip.Addr, *addressQuota](maxAddressQuotas / quotaShardCount)
@@ -160,6 +162,12 @@ func (c *Controller) WrapHandler(class Class, next http.Handler) http.Handler {
 	budget := c.NewBudget(class)
 	buildSlots := semaphore.NewWeighted(maxConcurrentBuilds)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if getConnection(request.Context()).isRefused.CompareAndSwap(true, false) {
+			writer.Header().Set("Retry-After", "1")
+			writer.Header().Set("Connection", "close")
+			c.writeRefusal(writer, request, NewRetryError(errConnectionShed, time.Second))
+			return
+		}
 		// An HTTP/1.1 connection has one request at a time, so MaxConnections already bounds those.
 		if c.queueLength.Add(1) > maxQueueLength && request.ProtoMajor > 1 {
 			c.queueLength.Add(-1)
@@ -245,7 +253,10 @@ func AdmitMessage(ctx context.Context) error {
 	return state.checkRequestRate()
 }
 
-var errMemoryExhausted = errors.New("the memory for concurrent requests is exhausted")
+var (
+	errMemoryExhausted = errors.New("the memory for concurrent requests is exhausted")
+	errConnectionShed  = errors.New("the server is too busy for a new connection")
+)
 
 // NewRetryError returns a resource_exhausted error with a RetryDelay detail.
 func NewRetryError(cause error, delay time.Duration) *connect.Error {

@@ -27,6 +27,8 @@ type connection struct {
 	meter   requestMeter
 	// evictionDeadline, in Unix nanoseconds, only orders connections: the lowest is evicted first.
 	evictionDeadline atomic.Int64
+	// isRefused is set until the first request of a refusedConnection is answered.
+	isRefused atomic.Bool
 	// pinCount is guarded by the table's mutex.
 	pinCount int
 }
@@ -89,6 +91,7 @@ func (c *Controller) RegisterConnection(ctx context.Context, socket net.Conn) co
 		table.groups[address] = group
 	}
 	added := &connection{socket: socket, group: group, limiter: newRateLimiter(c.limits.ConnectionRequestRate)}
+	added.isRefused.Store(findLayer[refusedConnection](socket) != nil)
 	added.meter.openTime = time.Now()
 	added.evictionDeadline.Store(time.Now().UnixNano())
 	table.connections[socket] = added

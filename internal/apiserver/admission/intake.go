@@ -68,13 +68,13 @@ func (c *pacedConnection) Read(buffer []byte) (int, error) {
 // NetConn serves eventloop.Unwrap.
 func (c *pacedConnection) NetConn() net.Conn { return c.Conn }
 
-// findPacedConnection returns nil if socket does not come from NewPacedListener.
-func findPacedConnection(socket net.Conn) *pacedConnection {
-	switch typed := socket.(type) {
-	case *pacedConnection:
+// findLayer returns the first of socket and the connections below it that is a Layer, or nil.
+func findLayer[Layer any](socket net.Conn) *Layer {
+	switch typed := any(socket).(type) {
+	case *Layer:
 		return typed
 	case interface{ NetConn() net.Conn }:
-		return findPacedConnection(typed.NetConn())
+		return findLayer[Layer](typed.NetConn())
 	default:
 		return nil
 	}
@@ -82,14 +82,14 @@ func findPacedConnection(socket net.Conn) *pacedConnection {
 
 // recordRequest notes that the headers of a request on socket have been read.
 func recordRequest(socket net.Conn) {
-	if paced := findPacedConnection(socket); paced != nil {
+	if paced := findLayer[pacedConnection](socket); paced != nil {
 		paced.hasRequest.Store(true)
 	}
 }
 
 // closeWithoutAlert omits the close_notify alert of TLS, which would cost a write that can block.
 func closeWithoutAlert(socket net.Conn) {
-	if paced := findPacedConnection(socket); paced != nil {
+	if paced := findLayer[pacedConnection](socket); paced != nil {
 		_ = paced.Close()
 	} else {
 		_ = eventloop.Unwrap(socket).Close()
@@ -106,6 +106,8 @@ func (r *requestState) chargeIntake() {
 		r.controller.pauseIntake(r.connection, maxIntakeDelaySeconds*time.Second)
 	} else if delay := r.quota.intake.Reserve().Delay(); delay > 0 {
 		r.controller.pauseIntake(r.connection, delay)
+	} else if r.controller.load.getShedCount(r.quota.address) >= dominantSampleCount {
+		r.controller.pauseIntake(r.connection, retryDelay)
 	}
 }
 
@@ -118,7 +120,7 @@ func (r *requestState) pauseAfterRefusal() {
 
 // delayNextRead reports false if the socket does not come from NewPacedListener.
 func (c *connection) delayNextRead(delay time.Duration) bool {
-	paced := findPacedConnection(c.socket)
+	paced := findLayer[pacedConnection](c.socket)
 	if paced != nil {
 		paced.resumeTime.Store(new(time.Now().Add(delay)))
 	}

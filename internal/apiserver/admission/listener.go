@@ -20,6 +20,8 @@ const (
 	// maxQueueDelay outlasts the burst of work that a block causes at a sustainable load.
 	maxQueueDelay           = 500 * time.Millisecond
 	maxPreferredConnections = 4
+	// maxRefusedConnections fits the descriptors that a gateway reserves.
+	maxRefusedConnections = 128
 )
 
 // sheddingListener gives new connections only the CPU time that open ones leave, and closes the rest before their
@@ -29,10 +31,13 @@ const (
 // accepts at once, and a saturated one at the rate at which its run queue drains. Meanwhile connections wait here and
 // not in the kernel, which would neither refuse them nor tell their age. The newest is served first, so that a
 // lasting overload does not delay the connections that are served.
+//
+// A proxy reports a closed connection as it does a stopped server, with status 502. So the connections of
+// Limits.TrustedProxies are not closed, but passed on, and their first request gets status 429.
 type sheddingListener struct {
 	net.Listener
 	isAllowed                         func(netip.Addr) bool
-	congestion                        *congestionFilter
+	controller                        *Controller
 	queueRefusals, congestionRefusals prometheus.Counter
 	// arrivals has a value if a queue may have grown.
 	arrivals  chan struct{}
@@ -48,7 +53,15 @@ type sheddingListener struct {
 	// maxPreferredConnections, which are served last and closed first.
 	queues        [2][]queuedConnection
 	addressCounts map[netip.Addr]int
+	// refused has the shed connections of proxies, which are served first.
+	refused []net.Conn
 }
+
+// refusedConnection marks a connection whose first request is refused.
+type refusedConnection struct{ net.Conn }
+
+// NetConn serves eventloop.Unwrap.
+func (c *refusedConnection) NetConn() net.Conn { return c.Conn }
 
 type queuedConnection struct {
 	socket   net.Conn
@@ -62,7 +75,7 @@ func (c *Controller) NewSheddingListener(listener net.Listener, isAllowed func(n
 	l := &sheddingListener{
 		Listener:           listener,
 		isAllowed:          isAllowed,
-		congestion:         c.congestion,
+		controller:         c,
 		queueRefusals:      c.refusals.WithLabelValues("accept_queue"),
 		congestionRefusals: c.refusals.WithLabelValues("congestion"),
 		arrivals:           make(chan struct{}, 1),
@@ -77,7 +90,7 @@ func (c *Controller) NewSheddingListener(listener net.Listener, isAllowed func(n
 }
 
 func (l *sheddingListener) fillQueue() {
-	defer l.trimQueue(0)
+	defer l.closeQueued()
 	for {
 		socket, err := l.Listener.Accept()
 		if err == nil {
@@ -98,27 +111,54 @@ func (l *sheddingListener) fillQueue() {
 
 func (l *sheddingListener) enqueueConnection(socket net.Conn) {
 	address := caller.ParseAddress(socket.RemoteAddr().String())
-	if roundTrip, ok := readRoundTrip(socket); ok && !l.congestion.admitHandshake(address, roundTrip) {
+	roundTrip, hasRoundTrip := readRoundTrip(socket)
+	isCongested := hasRoundTrip && !l.controller.congestion.admitHandshake(address, roundTrip)
+	if isCongested {
 		l.congestionRefusals.Inc()
-		resetConnection(socket)
-		return
 	}
-	if !l.isAllowed(address) {
-		resetConnection(socket)
-		return
+	isShed := isCongested || !l.isAllowed(address)
+	if !isShed {
+		l.trimQueue(MaxQueuedConnections - 1)
 	}
-	l.trimQueue(MaxQueuedConnections - 1)
 	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if isShed {
+		l.shedConnection(socket)
+		return
+	}
 	queue := &l.queues[0]
 	if l.addressCounts[address]++; l.addressCounts[address] > maxPreferredConnections {
 		queue = &l.queues[1]
 	}
 	*queue = append(*queue, queuedConnection{socket: socket, address: address, deadline: time.Now().Add(maxQueueDelay)})
-	l.mutex.Unlock()
+	l.signalArrival()
+}
+
+func (l *sheddingListener) signalArrival() {
 	select {
 	case l.arrivals <- struct{}{}:
 	default:
 	}
+}
+
+// shedConnection needs the mutex.
+func (l *sheddingListener) shedConnection(socket net.Conn) {
+	if len(l.refused) == maxRefusedConnections || !caller.IsTrustedProxy(socket.RemoteAddr().String(), l.controller.limits.TrustedProxies) {
+		resetConnection(socket)
+		return
+	}
+	l.refused = append(l.refused, &refusedConnection{socket})
+	l.signalArrival()
+}
+
+func (l *sheddingListener) closeQueued() {
+	l.trimQueue(0)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, socket := range l.refused {
+		resetConnection(socket)
+	}
+	l.refused = nil
 }
 
 // resetConnection closes socket with one packet, and leaves no state in the kernel.
@@ -134,7 +174,7 @@ func (l *sheddingListener) trimQueue(maxLength int) {
 	now := time.Now()
 	for _, queue := range []*[]queuedConnection{&l.queues[1], &l.queues[0]} {
 		for len(*queue) > 0 && (len(l.queues[0])+len(l.queues[1]) > maxLength || now.After((*queue)[0].deadline)) {
-			resetConnection(l.removeConnection(queue, 0))
+			l.shedConnection(l.removeConnection(queue, 0))
 			l.queueRefusals.Inc()
 		}
 	}
@@ -176,6 +216,12 @@ func (l *sheddingListener) popNewest() net.Conn {
 	l.trimQueue(MaxQueuedConnections)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if len(l.refused) > 0 {
+		socket := l.refused[0]
+		l.refused = slices.Delete(l.refused, 0, 1)
+		l.acceptsSinceYield = 0 // A refusal is cheap, and must not wait for the CPU time that the process lacks.
+		return socket
+	}
 	for index, queue := range l.queues {
 		if len(queue) > 0 {
 			return l.removeConnection(&l.queues[index], len(queue)-1)

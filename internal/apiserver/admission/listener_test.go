@@ -2,6 +2,8 @@ package admission
 
 import (
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"net/netip"
 	"sync/atomic"
 	"testing"
@@ -73,6 +75,35 @@ func TestSheddingListenerServesTheNewestAndClosesWhatItCannotServe(t *testing.T)
 		synctest.Wait()
 		require.True(t, flood[5].isClosed.Load())
 		require.False(t, wallet.isClosed.Load())
+	})
+}
+
+func TestShedConnectionOfAProxyGetsStatus429Once(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limits := DefaultLimits
+		limits.TrustedProxies = []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")}
+		controller := NewController(limits, nil)
+		handler := controller.TrackDeliveries(controller.WrapHandler(Class{MemoryBytes: testMemoryBytes}, http.NotFoundHandler()))
+		source := fakeListener{sockets: make(chan net.Conn)}
+		listener := controller.NewSheddingListener(source, netip.Addr.IsLoopback)
+		defer listener.Close()
+		expired := &fakeSocket{address: netip.MustParseAddr("127.0.0.1")}
+		source.sockets <- expired
+		time.Sleep(maxQueueDelay + time.Millisecond)
+		source.sockets <- &fakeSocket{address: expired.address}
+		synctest.Wait()
+
+		for _, expectedStatuses := range [][]int{{http.StatusTooManyRequests, http.StatusNotFound}, {http.StatusNotFound}} {
+			accepted, err := listener.Accept()
+			require.NoError(t, err)
+			ctx := controller.RegisterConnection(t.Context(), accepted)
+			for _, expectedStatus := range expectedStatuses {
+				response := httptest.NewRecorder()
+				handler.ServeHTTP(response, httptest.NewRequestWithContext(ctx, http.MethodGet, "/", http.NoBody))
+				require.Equal(t, expectedStatus, response.Code)
+			}
+		}
+		require.False(t, expired.isClosed.Load())
 	})
 }
 

@@ -30,6 +30,7 @@ const (
 
 // addressQuota is what the requests of one address share.
 type addressQuota struct {
+	address    netip.Addr
 	requests   *rate.Limiter
 	intake     *rate.Limiter
 	readSlots  *semaphore.Weighted
@@ -47,6 +48,7 @@ func (c *Controller) getQuota(address netip.Addr) *addressQuota {
 	}
 	bytesPerSecond := c.limits.AddressReadBytesPerSecond
 	quota := &addressQuota{
+		address:    address,
 		requests:   newRateLimiter(c.limits.AddressRequestRate),
 		intake:     newRateLimiter(c.limits.AddressIntakeRate),
 		readSlots:  semaphore.NewWeighted(int64(max(1, c.limits.MaxConcurrentReads/2))),

@@ -91,6 +91,7 @@ func (r *requestState) takeConnectionToken() bool {
 }
 
 func (r *requestState) checkRequestRate() error {
+	r.controller.load.recordRequest(r.quota.address)
 	r.chargeIntake()
 	// A proxy's connection carries many clients, so its own rate is available to none of them.
 	if (!r.isForwarded && r.takeConnectionToken()) || r.quota.requests.Allow() {

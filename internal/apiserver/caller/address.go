@@ -27,13 +27,16 @@ func parseHost(text string) netip.Addr {
 	return address.Unmap()
 }
 
+// IsTrustedProxy reports whether hop, an address with or without a port, is in trustedProxies.
+func IsTrustedProxy(hop string, trustedProxies []netip.Prefix) bool {
+	return slices.ContainsFunc(trustedProxies, func(prefix netip.Prefix) bool { return prefix.Contains(parseHost(hop)) })
+}
+
 // FindForwardedAddress returns the client's key from X-Forwarded-For, if request came through
 // trustedProxies. Each proxy appends its own peer, so the header is read from the right, and only
 // up to the first hop that is not a trusted proxy: that hop could have written anything before it.
 func FindForwardedAddress(request *http.Request, trustedProxies []netip.Prefix) (address netip.Addr, isForwarded bool) {
-	isTrusted := func(hop string) bool {
-		return slices.ContainsFunc(trustedProxies, func(prefix netip.Prefix) bool { return prefix.Contains(parseHost(hop)) })
-	}
+	isTrusted := func(hop string) bool { return IsTrustedProxy(hop, trustedProxies) }
 	if !isTrusted(request.RemoteAddr) {
 		return netip.Addr{}, false
 	}

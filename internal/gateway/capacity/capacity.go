@@ -33,11 +33,15 @@ func NewFullError() error {
 	return admission.NewRetryError(errors.New("the gateway, or this client's half of it, is at its limit of watches"), retryDelay)
 }
 
-// Connections is the part of admission.Controller that keeps a waiting wallet's connection open.
+// Connections is the part of admission.Controller that keeps a waiting wallet's connection open, and that knows
+// which addresses cause the load.
 type Connections interface {
 	CanPinNewConnection() bool
 	PinConnection(ctx context.Context) bool
 	UnpinConnection(ctx context.Context)
+	ShedHeavyAddresses() (isCause bool)
+	StopShedding()
+	IsAddressShed(address netip.Addr) bool
 }
 
 // Limiter is safe for concurrent use. Its unit of weight is one watch on a wallet socket.
@@ -45,7 +49,8 @@ type Limiter struct {
 	maxWeight   int
 	connections Connections
 	refusals    prometheus.Counter
-	isSaturated atomic.Bool
+	// refusesAll implies isSaturated.
+	isSaturated, refusesAll atomic.Bool
 
 	mutex         sync.Mutex
 	totalWeight   int
@@ -112,7 +117,7 @@ func (l *Limiter) AdmitWallet(address netip.Addr) bool {
 // AcquireLease returns a lease for the client and the connection of ctx, or a retryable error.
 func (l *Limiter) AcquireLease(ctx context.Context, request Request) (*Lease, error) {
 	if !request.IsAdmitted {
-		if err := l.CheckSaturation(); err != nil {
+		if err := l.CheckSaturation(caller.FromContext(ctx).Address); err != nil {
 			return nil, err
 		}
 	}

@@ -6,13 +6,30 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/internal/apiserver/caller"
 )
 
-type fakeConnections struct{ pinCount, maxPinCount int }
+type fakeConnections struct {
+	pinCount, maxPinCount int
+	// heavyAddress, if valid, causes the load.
+	heavyAddress netip.Addr
+	isShedding   atomic.Bool
+}
+
+func (c *fakeConnections) ShedHeavyAddresses() bool {
+	c.isShedding.Store(true)
+	return c.heavyAddress.IsValid()
+}
+
+func (c *fakeConnections) StopShedding() { c.isShedding.Store(false) }
+
+func (c *fakeConnections) IsAddressShed(address netip.Addr) bool {
+	return c.isShedding.Load() && address == c.heavyAddress
+}
 
 func (c *fakeConnections) CanPinNewConnection() bool       { return c.pinCount < c.maxPinCount }
 func (c *fakeConnections) UnpinConnection(context.Context) { c.pinCount-- }
@@ -86,4 +103,33 @@ func TestNewcomerEvictsAClientThatHasPinnedEveryConnection(t *testing.T) {
 	}
 	require.True(t, limiter.AdmitWallet(getAddress(1)))
 	require.Len(t, acquireLeases(limiter, 1, 1, nil), 1)
+}
+
+func TestBacklogRefusesItsCauseFirstAndOthersOnlyIfItLasts(t *testing.T) {
+	for name, test := range map[string]struct {
+		heavyAddress    netip.Addr
+		duration        time.Duration
+		expectedRefused [2]bool
+	}{
+		"burst of a block":     {duration: 2500 * time.Millisecond},
+		"crowd":                {duration: 3100 * time.Millisecond, expectedRefused: [2]bool{true, true}},
+		"burst of one address": {heavyAddress: getAddress(0), duration: 900 * time.Millisecond},
+		"flood of one address": {heavyAddress: getAddress(0), duration: time.Minute, expectedRefused: [2]bool{true, false}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			limiter := NewLimiter(100, &fakeConnections{heavyAddress: test.heavyAddress}, nil)
+			listRefused := func() [2]bool {
+				return [2]bool{limiter.CheckSaturation(getAddress(0)) != nil, limiter.CheckSaturation(getAddress(1)) != nil}
+			}
+			var queueLength atomic.Int64
+			go limiter.MonitorSaturation(t.Context(), func() int { return int(queueLength.Load()) }, func() {})
+			time.Sleep(time.Minute)
+			queueLength.Store(1 << 20)
+			time.Sleep(test.duration)
+			require.Equal(t, test.expectedRefused, listRefused(), name)
+			queueLength.Store(0)
+			time.Sleep(2 * sampleInterval)
+			require.Zero(t, listRefused(), name)
+		})
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"net/netip"
 	"runtime"
 	"runtime/metrics"
 	"time"
@@ -17,8 +18,10 @@ const (
 	// A run queue counts as drained up to the larger of these numbers of goroutines.
 	drainedQueueLength             = 128
 	drainedQueueLengthPerProcessor = 16
-	// saturatedDuration exceeds the burst that a block causes at a sustainable rate.
-	saturatedDuration = time.Second
+	// After saturatedDuration of backlog, the heavy addresses are shed. Everyone is refused after overloadedDuration of
+	// a backlog that they do not explain, which exceeds the burst that a block causes at a sustainable rate.
+	saturatedDuration  = time.Second
+	overloadedDuration = 3 * time.Second
 	// shortageDuration is when bulk work is refused, so that no wallet has to be.
 	shortageDuration = saturatedDuration / 2
 )
@@ -33,25 +36,36 @@ func CountRunnableGoroutines() int {
 // MonitorSaturation samples getQueueLength until ctx ends. The signal is a run queue that does not drain, because CPU
 // usage cannot tell a burst from a backlog. It calls onShortage at each sample once the backlog is shortageDuration old.
 func (l *Limiter) MonitorSaturation(ctx context.Context, getQueueLength func() int, onShortage func()) {
-	var backlogStart time.Time
+	// unexplainedStart is backlogStart, or the latest later sample at which heavy addresses caused the backlog.
+	var backlogStart, unexplainedStart time.Time
+	wasDrained := true
 	for poll.Sleep(ctx, sampleInterval) == nil {
-		if getQueueLength() <= max(drainedQueueLength, drainedQueueLengthPerProcessor*runtime.GOMAXPROCS(0)) {
-			backlogStart = time.Time{}
-		} else if backlogStart.IsZero() {
-			backlogStart = time.Now()
-		} else if time.Since(backlogStart) >= shortageDuration {
+		now := time.Now()
+		isDrained := getQueueLength() <= max(drainedQueueLength, drainedQueueLengthPerProcessor*runtime.GOMAXPROCS(0))
+		if isDrained || wasDrained {
+			backlogStart, unexplainedStart = now, now
+		}
+		wasDrained = isDrained
+		if now.Sub(backlogStart) >= shortageDuration {
 			onShortage()
 		}
-		l.isSaturated.Store(!backlogStart.IsZero() && time.Since(backlogStart) >= saturatedDuration)
+		isSaturated := now.Sub(backlogStart) >= saturatedDuration
+		if !isSaturated {
+			l.connections.StopShedding()
+		} else if l.connections.ShedHeavyAddresses() {
+			unexplainedStart = now
+		}
+		l.isSaturated.Store(isSaturated)
+		l.refusesAll.Store(now.Sub(unexplainedStart) >= overloadedDuration)
 	}
 }
 
 // IsSaturated reports whether the run queue has not drained for saturatedDuration.
 func (l *Limiter) IsSaturated() bool { return l.isSaturated.Load() }
 
-// CheckSaturation returns the retryable refusal of a new wallet or watch while IsSaturated.
-func (l *Limiter) CheckSaturation() error {
-	if !l.IsSaturated() {
+// CheckSaturation returns the retryable refusal of a new wallet or watch of address, if the processors are too busy for it.
+func (l *Limiter) CheckSaturation(address netip.Addr) error {
+	if !l.refusesAll.Load() && !l.connections.IsAddressShed(address) {
 		return nil
 	}
 	l.refusals.Inc()

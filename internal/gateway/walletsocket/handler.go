@@ -93,10 +93,11 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 }
 
 func (h *Handler) admitWallet(request *http.Request) error {
-	if !h.Capacity.AdmitWallet(caller.FromContext(request.Context()).Address) {
+	address := caller.FromContext(request.Context()).Address
+	if !h.Capacity.AdmitWallet(address) {
 		return capacity.NewFullError()
 	}
-	return h.Capacity.CheckSaturation()
+	return h.Capacity.CheckSaturation(address)
 }
 
 func (h *Handler) openSocket(writer http.ResponseWriter, request *http.Request, query url.Values) {

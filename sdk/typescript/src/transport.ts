@@ -15,8 +15,7 @@ export const MAX_RESPONSE_SIZE = 512 << 10;
 const ENVELOPE_SIZE = 5;
 const FLAG_END_STREAM = 2;
 const STATUS_UNAVAILABLE = 503;
-/** A proxy answers 502 for a connection that its gateway has closed. */
-const OVERLOAD_STATUSES = [429, 502];
+const STATUS_TOO_MANY_REQUESTS = 429;
 
 /** A JSON message from an untrusted party. A field with a zero value is absent. */
 export type Fields = Record<string, unknown>;
@@ -119,7 +118,7 @@ class Exchange {
       const retryDelayMs = /^\d+$/.test(retryAfter) ? 1000 * Number(retryAfter) : Date.parse(retryAfter) - Date.now() || 0;
       return Object.assign(new OverloadError(message), { retryDelayMs });
     }
-    if (OVERLOAD_STATUSES.includes(status)) return new OverloadError(message);
+    if (status === STATUS_TOO_MANY_REQUESTS) return new OverloadError(message);
     if (this.#response?.headers.has("Proofrelay-Upstream-Failed")) return new UpstreamFailedError(`${message}; an upstream endpoint has failed`);
     return status === STATUS_UNAVAILABLE ? new LagError(message) : new Error(message);
   }
