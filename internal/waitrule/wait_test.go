@@ -37,9 +37,9 @@ type testCase struct {
 
 func (c *testCase) buildConfig() waitrule.Config {
 	config := waitrule.Config{
-		Source:         protocol.Schedule{GenesisTime: genesisTime, BlockInterval: 2 * time.Second},
-		Destination:    protocol.Schedule{GenesisTime: genesisTime, BlockInterval: 12 * time.Second},
-		Validity: 20 * time.Second, ExpectsReceipt: c.Keys, DefersSaved: c.DefersSaved, RoundLength: c.RoundLength,
+		Source:      protocol.Schedule{GenesisTime: genesisTime, BlockInterval: 2 * time.Second},
+		Destination: protocol.Schedule{GenesisTime: genesisTime, BlockInterval: 12 * time.Second},
+		Validity:    20 * time.Second, ExpectsReceipt: c.Keys, DefersSaved: c.DefersSaved, RoundLength: c.RoundLength,
 	}
 	if c.SlowSource {
 		config.Source, config.Destination = config.Destination, config.Source
