@@ -9,6 +9,7 @@
 package client
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -84,6 +85,8 @@ func New(network *Network, clientOptions ...Option) (*Client, error) {
 		return nil, err
 	}
 	client := &Client{connections: connections, headerCache: settings.headerCache, onRequest: settings.onRequest}
+	connections.online.IsConnected = connections.hasOpenSocket
+	connections.online.Connect = func(ctx context.Context) { _ = client.openConnections(ctx) } // A failure is retried.
 	client.operatorIndexes = network.selectUsableKeys()
 	for index, config := range network.Ledgers {
 		client.ledgers[index] = client.newLedger(network, config)

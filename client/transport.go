@@ -36,8 +36,8 @@ type connections struct {
 	sockets map[string]*transport.Socket
 
 	waitCount atomic.Int64
-	// isOnline is set by Client.Connect.
-	isOnline atomic.Bool
+	// online is enabled by Client.Connect.
+	online transport.Reconnector
 }
 
 func newConnections(network *Network, settings options) (*connections, error) {
@@ -70,7 +70,7 @@ func refuseRedirect(*http.Request, []*http.Request) error { return http.ErrUseLa
 // addSocket returns the socket that both ledgers share. Only New calls it.
 func (c *connections) addSocket(gatewayURL string, httpClient *http.Client) *transport.Socket {
 	if c.sockets[gatewayURL] == nil {
-		c.sockets[gatewayURL] = &transport.Socket{GatewayURL: gatewayURL, HTTPClient: httpClient}
+		c.sockets[gatewayURL] = &transport.Socket{GatewayURL: gatewayURL, HTTPClient: httpClient, OnClose: c.online.ReportClose}
 	}
 	return c.sockets[gatewayURL]
 }
@@ -79,7 +79,7 @@ func (c *connections) addSocket(gatewayURL string, httpClient *http.Client) *tra
 // wallets per gateway. A client that waits repeatedly keeps the others, because it would open them again. watched is
 // nil for a wallet that is refused.
 func (c *connections) closeSpare(watched *Endpoint) {
-	if (watched != nil && !watched.IsGateway()) || c.isOnline.Load() || c.waitCount.Load() > 1 {
+	if (watched != nil && !watched.IsGateway()) || c.online.IsEnabled() || c.waitCount.Load() > 1 {
 		return
 	}
 	for _, socket := range c.sockets {
@@ -90,16 +90,31 @@ func (c *connections) closeSpare(watched *Endpoint) {
 	c.transport.CloseIdleConnections()
 }
 
-// Connect opens the connections that a transfer needs, and keeps them until Close. It is optional: it saves the
-// handshakes of the first transfer. Its error matches ErrOverloaded if the gateways refuse new wallets.
+func (c *connections) hasOpenSocket() bool {
+	for _, socket := range c.sockets {
+		if socket.IsOpen() {
+			return true
+		}
+	}
+	return false
+}
+
+// Connect opens the connections that a transfer needs, and keeps them until Close. If it loses the last socket to a
+// gateway, it connects again in the background. It is optional: it saves the handshakes of the first transfer. Its error
+// matches ErrOverloaded if the gateways refuse new wallets.
 func (c *Client) Connect(ctx context.Context) error {
-	c.connections.isOnline.Store(true)
+	c.connections.online.Enable()
+	return c.openConnections(ctx)
+}
+
+func (c *Client) openConnections(ctx context.Context) error {
 	_, err := c.ledgers[0].retryTipQuery(ctx, forSigning, func(_ signingTip, err error) bool { return err == nil })
 	return err
 }
 
 // Close closes all connections. A later call opens new ones.
 func (c *Client) Close() {
+	c.connections.online.Disable()
 	for _, socket := range c.connections.sockets {
 		socket.Close()
 	}

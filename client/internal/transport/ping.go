@@ -11,6 +11,10 @@ import (
 // minPingInterval lets all waits of a socket share one ping. A gateway closes a socket whose pings exceed its request rate.
 const minPingInterval = 2 * time.Second
 
+// maxSilence exceeds the interval at which a gateway pings an idle socket. So the client pings by itself only if the
+// path is dead, or the gateway is one that sends no pings and would close the socket after five minutes.
+const maxSilence = 75 * time.Second
+
 // pingState is the latest ping of a webSocket.
 type pingState struct {
 	mutex    sync.Mutex

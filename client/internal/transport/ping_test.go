@@ -19,7 +19,7 @@ func TestOnlyAnUnansweredPingClosesTheSocket(t *testing.T) {
 		wallet, gateway := net.Pipe()
 		defer gateway.Close()
 		go func() { _, _ = io.Copy(io.Discard, gateway) }()
-		socket := &webSocket{stream: wallet, reader: bufio.NewReader(wallet)}
+		socket := newWebSocket(wallet, bufio.NewReader(wallet))
 		readErrors := make(chan error, 1)
 		go func() { readErrors <- socket.readMessage(new(proofrelayv1.WalletResponse)) }()
 
@@ -30,6 +30,27 @@ func TestOnlyAnUnansweredPingClosesTheSocket(t *testing.T) {
 
 		socket.sendPing()
 		time.Sleep(time.Minute)
+		require.Len(t, readErrors, 1)
+	})
+}
+
+func TestIdleSocketLastsWhileItsGatewayAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		wallet, gateway := net.Pipe()
+		defer gateway.Close()
+		socket := newWebSocket(wallet, bufio.NewReader(wallet))
+		readErrors := make(chan error, 1)
+		go func() { readErrors <- socket.readMessage(new(proofrelayv1.WalletResponse)) }()
+
+		for startTime := time.Now(); time.Since(startTime) < time.Hour; {
+			require.NoError(t, gateway.SetReadDeadline(time.Now().Add(maxSilence+time.Second)))
+			frame, err := ws.ReadFrame(gateway)
+			require.NoError(t, err)
+			require.Equal(t, ws.OpPing, frame.Header.OpCode)
+			require.NoError(t, ws.WriteFrame(gateway, ws.NewPongFrame([]byte("payload"))))
+		}
+		require.Empty(t, readErrors)
+		time.Sleep(maxSilence + pingTimeout + time.Second)
 		require.Len(t, readErrors, 1)
 	})
 }

@@ -26,6 +26,8 @@ type Socket struct {
 	// GatewayURL is the gateway's base URL.
 	GatewayURL string
 	HTTPClient *http.Client
+	// OnClose, if set, is called after the end of each connection that was open, whatever its cause.
+	OnClose func()
 
 	// mutex also guards the requests of every session.
 	mutex sync.Mutex
@@ -122,7 +124,7 @@ func (s *Socket) addRequest(request *proofrelayv1.WalletRequest, responses chan 
 	if s.session == nil {
 		s.session = &session{opened: make(chan struct{}), requests: make(map[uint32]chan *proofrelayv1.WalletResponse)}
 		s.session.ctx, s.session.cancel = context.WithCancelCause(context.Background())
-		go s.runSession(s.session, s.GatewayURL+"/v1/wallet?headers=slots"+encodeInURL(request))
+		go s.openSession(s.session, s.GatewayURL+"/v1/wallet?headers=slots"+encodeInURL(request))
 	}
 	request.RequestId = s.session.nextRequestID
 	s.session.nextRequestID++
@@ -165,15 +167,23 @@ func (s *Socket) endSession(current *session, cause error) {
 	current.cancel(cause)
 }
 
-func (s *Socket) runSession(current *session, url string) {
+func (s *Socket) openSession(current *session, url string) {
 	connection, err := dialWebSocket(current.ctx, s.HTTPClient, url)
-	if err == nil {
-		context.AfterFunc(current.ctx, connection.close)
-		s.mutex.Lock()
-		current.connection = connection
-		s.mutex.Unlock()
-		close(current.opened)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err != nil {
+		s.endSession(current, err)
+		return
 	}
+	context.AfterFunc(current.ctx, connection.close)
+	current.connection = connection
+	close(current.opened)
+	// An idle client then does not keep the stack of its TLS handshake.
+	go s.readResponses(current, connection)
+}
+
+func (s *Socket) readResponses(current *session, connection *webSocket) {
+	var err error
 	var slots headerSlots
 	for err == nil {
 		response := new(proofrelayv1.WalletResponse)
@@ -185,8 +195,11 @@ func (s *Socket) runSession(current *session, url string) {
 		}
 	}
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	s.endSession(current, err)
+	s.mutex.Unlock()
+	if s.OnClose != nil {
+		s.OnClose()
+	}
 }
 
 // deliverResponse never blocks, so that one slow caller does not delay the others.

@@ -11,8 +11,13 @@ import (
 	"net/http"
 )
 
-// upgradeRequestSize fits the request that opens a socket, so that it takes one write.
-const upgradeRequestSize = 512
+const (
+	// upgradeRequestSize fits the request that opens a socket, so that it takes one write.
+	upgradeRequestSize = 512
+	// A socket keeps its read buffer while it is idle. TLS has one of its own, so a small one costs no system call.
+	plainReadSize     = 4096
+	encryptedReadSize = 256
+)
 
 var defaultPorts = map[string]string{"http": "80", "https": "443"}
 
@@ -43,19 +48,19 @@ func (t *HTTP) sendUpgrade(request *http.Request) (*http.Response, error) {
 }
 
 func (t *HTTP) exchangeUpgrade(connection net.Conn, request *http.Request) (*http.Response, error) {
-	stream := connection
+	stream, readSize := connection, plainReadSize
 	if request.URL.Scheme == "https" {
 		config := cmp.Or(t.tlsConfig.Clone(), new(tls.Config))
 		config.ServerName = cmp.Or(config.ServerName, request.URL.Hostname())
 		config.NextProtos = []string{"http/1.1"}
-		stream = tls.Client(connection, config)
+		stream, readSize = tls.Client(connection, config), encryptedReadSize
 	}
 	writer := bufio.NewWriterSize(stream, upgradeRequestSize)
 	if err := cmp.Or(request.Write(writer), writer.Flush()); err != nil {
 		return nil, err
 	}
 	limited := &io.LimitedReader{R: stream, N: maxResponseHeaderSize}
-	reader := bufio.NewReader(limited)
+	reader := bufio.NewReaderSize(limited, readSize)
 	response, err := http.ReadResponse(reader, request)
 	if err != nil {
 		return nil, err

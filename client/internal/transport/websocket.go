@@ -36,9 +36,18 @@ var messageBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 // webSocket exchanges protobuf messages. One goroutine reads, and any may write.
 type webSocket struct {
 	stream     io.ReadWriteCloser
-	reader     *bufio.Reader
+	reader     wsutil.Reader
 	writeMutex sync.Mutex
 	ping       pingState
+	// silenceTimer sends a ping after maxSilence without a frame from the gateway.
+	silenceTimer *time.Timer
+}
+
+func newWebSocket(stream io.ReadWriteCloser, input *bufio.Reader) *webSocket {
+	s := &webSocket{stream: stream}
+	s.reader = wsutil.Reader{Source: input, State: ws.StateClientSide, MaxMessageSize: MaxProofResponseSize, OnIntermediate: s.answerControlFrame}
+	s.silenceTimer = time.AfterFunc(maxSilence, func() { s.sendPing() })
+	return s
 }
 
 // dialWebSocket upgrades a request of httpClient, so that the caller's dialer, proxy and headers apply.
@@ -64,9 +73,9 @@ func dialWebSocket(ctx context.Context, httpClient *http.Client, url string) (*w
 	}
 	if stream, ok := response.Body.(io.ReadWriteCloser); ok && isUpgradeAccepted(response, key) {
 		if own, ok := stream.(*upgradedConnection); ok {
-			return &webSocket{stream: stream, reader: own.Reader}, nil
+			return newWebSocket(stream, own.Reader), nil
 		}
-		return &webSocket{stream: stream, reader: bufio.NewReader(stream)}, nil
+		return newWebSocket(stream, bufio.NewReader(stream)), nil
 	}
 	_ = response.Body.Close()
 	switch {
@@ -115,10 +124,7 @@ func (s *webSocket) writeFrame(frame ws.Frame) error {
 // readMessage also joins fragments and answers pings, both of which a proxy may introduce. It answers the gateway's
 // Close frame or invalid input with a Close frame.
 func (s *webSocket) readMessage(message proto.Message) error {
-	reader := &wsutil.Reader{
-		Source: s.reader, State: ws.StateClientSide, MaxMessageSize: MaxProofResponseSize, OnIntermediate: s.answerControlFrame,
-	}
-	err := wsclose.DescribeSizeLimit(s.decodeMessage(reader, message), MaxProofResponseSize)
+	err := wsclose.DescribeSizeLimit(s.decodeMessage(&s.reader, message), MaxProofResponseSize)
 	if body, needsFrame := wsclose.BuildFrameBody(err); needsFrame {
 		_ = s.writeFrame(ws.NewCloseFrame(body)) // err ends the session in any case.
 	}
@@ -126,10 +132,10 @@ func (s *webSocket) readMessage(message proto.Message) error {
 }
 
 func (s *webSocket) decodeMessage(reader *wsutil.Reader, message proto.Message) error {
-	header, err := reader.NextFrame()
+	header, err := s.readFrameHeader()
 	for err == nil && header.OpCode.IsControl() {
 		if err = s.answerControlFrame(header, reader); err == nil {
-			header, err = reader.NextFrame()
+			header, err = s.readFrameHeader()
 		}
 	}
 	if err != nil {
@@ -149,6 +155,13 @@ func (s *webSocket) decodeMessage(reader *wsutil.Reader, message proto.Message) 
 		return fmt.Errorf("%w: %w", &wsclose.Failure{Status: ws.StatusInvalidFramePayloadData, Reason: "the message is invalid"}, err)
 	}
 	return nil
+}
+
+// readFrameHeader measures the silence while it waits.
+func (s *webSocket) readFrameHeader() (ws.Header, error) {
+	s.silenceTimer.Reset(maxSilence)
+	defer s.silenceTimer.Stop()
+	return s.reader.NextFrame()
 }
 
 func (s *webSocket) answerControlFrame(header ws.Header, reader io.Reader) error {
