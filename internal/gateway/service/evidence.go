@@ -99,9 +99,9 @@ func (w *Watch) explainWait() {
 	}
 	isNew := ledger != e.ledger || expiry.After(e.expiry)
 	if e.ledger == nil || hasProofs || (isUseful && isNew && !lacksProofs) {
-		update := w.describeHeartbeat()
-		update.Evidence = evidence
-		w.sink.SendUpdate(update)
+		w.sink.SendUpdate(Update{Ledger: w.ledger, WatchTransactionResponse: &proofrelayv1.WatchTransactionResponse{
+			Evidence: evidence, SourceHeight: w.ledger.Source.GetTipHeight(), DestinationHeight: w.ledger.Counterparty.Source.GetTipHeight(),
+		}})
 		e.ledger = ledger
 		e.expiry = expiry
 	}

@@ -52,6 +52,8 @@ type Update struct {
 type tracker struct {
 	ledger    *mirror.Ledger
 	reference upstream.Reference
+	// firstSignedHeight is the first height at which the signed bytes are valid, or 0 without them.
+	firstSignedHeight uint64
 
 	state proofrelayv1.TransactionState
 	// transaction is set from stateExecuted on.
@@ -82,7 +84,7 @@ func (t *tracker) refreshState() (err error) {
 	if t.transaction == nil {
 		// The pool is read first, so that a transaction that moves to a block meanwhile is seen in one of them.
 		t.refreshPoolState()
-		if t.transaction, err = t.ledger.Index.GetInclusion(t.reference.ID); t.transaction == nil {
+		if t.transaction, err = t.ledger.Index.GetInclusionSince(t.reference.ID, max(t.firstSignedHeight, 1)); t.transaction == nil {
 			return err
 		}
 	}

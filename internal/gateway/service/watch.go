@@ -94,6 +94,9 @@ func (g *Gateway) NewWatch(ctx context.Context, query *proofrelayv1.WatchTransac
 		tracker:    tracker{ledger: ledger, reference: reference},
 		knownState: query.GetKnownState(),
 	}
+	if len(query.GetTransaction()) > 0 {
+		w.firstSignedHeight = reference.FirstValidHeight
+	}
 	if query.ExplainAfterMs != nil {
 		w.explanation = &explanation{dueTime: w.startTime.Add(time.Duration(query.GetExplainAfterMs()) * time.Millisecond)}
 		if w.knownState == stateSaved && len(query.GetTransaction()) > 0 {

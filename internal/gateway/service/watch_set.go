@@ -79,7 +79,7 @@ func (g *Gateway) checkWatches(watches []*Watch) {
 // forEachBlock calls handle at once and after each new block of ledger, until ctx ends. It skips blocks during a call.
 func forEachBlock(ctx context.Context, ledger *mirror.Ledger, handle func()) {
 	for ctx.Err() == nil {
-		_, replaced := ledger.WatchHeight()
+		replaced := ledger.Follower.GetHead().Replaced
 		handle()
 		select {
 		case <-replaced:
