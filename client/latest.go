@@ -12,6 +12,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/internal/waitrule"
 	"github.com/proofrelay/proofrelay/lightclient"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // latestAnswer is a value that one endpoint proved under its latest header. The header's signatures are
@@ -26,6 +27,8 @@ type latestAnswer[T any] struct {
 	claimedHeight    uint64
 	// provesPaymentIDs means that an answer to GetTips proves that the next block accepts payment IDs.
 	provesPaymentIDs bool
+	// feeClass is the lowest fee estimate in a tip and its confirmations.
+	feeClass protocol.FeeClass
 }
 
 func (a latestAnswer[T]) getHeight() uint64 {

@@ -48,6 +48,7 @@ type tipCache struct {
 	latest  atomic.Pointer[cachedTip]
 	// provenParameters never expires. Denoms are only appended, so its names stay valid.
 	provenParameters atomic.Pointer[protocol.LedgerParameters]
+	feeClass         atomic.Pointer[confirmedFeeClass]
 }
 
 type cachedTip struct {

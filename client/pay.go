@@ -30,9 +30,12 @@ type CancelRequest struct {
 	ID string
 	// FeeDenom may be any denom of the ledger.
 	FeeDenom string
-	// Fee is paid only if the cancel uses the ID. Zero selects the result of GetPaymentFee.
+	// Fee is paid only if the cancel uses the ID. Zero selects the result of GetPaymentFee, times that of
+	// EstimateFeeMultiple.
 	Fee protocol.Amount
-	// ConfirmUnusual permits a Fee above 1,000 times the default, which is otherwise refused with ErrUnusual.
+	// MaxFeeMultiple is that of PaymentRequest.
+	MaxFeeMultiple uint64
+	// ConfirmUnusual permits a Fee above 1,000 times the lowest, which is otherwise refused with ErrUnusual.
 	ConfirmUnusual bool
 	// OnRetry is that of WaitOptions, for CancelPayment.
 	OnRetry func(cause error)

@@ -49,7 +49,7 @@ func (l *Ledger) BuildCancel(ctx context.Context, request CancelRequest) (*proto
 	if err != nil {
 		return nil, err
 	}
-	fee, err := l.selectFee(ctx, &PaymentRequest{ID: request.ID, Denom: request.FeeDenom, Fee: request.Fee})
+	fee, err := l.selectFee(ctx, &PaymentRequest{ID: request.ID, Denom: request.FeeDenom, Fee: request.Fee, MaxFeeMultiple: request.MaxFeeMultiple})
 	if err != nil {
 		return nil, err
 	}
@@ -165,8 +165,10 @@ func (l *Ledger) selectFee(ctx context.Context, request *PaymentRequest) (protoc
 		return protocol.Amount{}, err
 	}
 	requiredFee, err := multiplyFee(request.Denom, minimumFee, protocol.CountMinimumFees(1, request.ID != ""))
-	fee := cmp.Or(request.Fee, requiredFee)
+	fee := request.Fee
 	switch {
+	case err == nil && fee.IsZero():
+		return l.EstimateFee(ctx, requiredFee, request.MaxFeeMultiple)
 	case err != nil || fee.Cmp(requiredFee) >= 0:
 		return fee, err
 	case request.ID != "":
@@ -185,7 +187,7 @@ func multiplyFee(denom string, minimumFee protocol.Amount, feeCount uint64) (pro
 	return fee, nil
 }
 
-// GetPaymentFee returns the lowest fee of a single key's payment with an ID, or of its cancel. That is the default fee.
+// GetPaymentFee returns the lowest fee of a single key's payment with an ID, or of its cancel.
 func (l *Ledger) GetPaymentFee(ctx context.Context, denom string) (protocol.Amount, error) {
 	minimumFee, err := l.GetMinimumFee(ctx, denom)
 	if err != nil {

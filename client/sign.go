@@ -29,9 +29,12 @@ type PaymentRequest struct {
 	// Denom is the token's name on the paying ledger.
 	Denom  string
 	Amount protocol.Amount
-	// Fee is paid on top of Amount. Zero selects the denom's minimum fee, or twice that with an ID.
-	Fee  protocol.Amount
-	Memo string
+	// Fee is paid on top of Amount. The lowest fee is the denom's minimum fee, or twice that with an ID. Zero selects
+	// the lowest fee, or while blocks are full the result of EstimateFee.
+	Fee protocol.Amount
+	// MaxFeeMultiple caps that default, as a multiple of the lowest fee. Zero selects DefaultMaxFeeMultiple, and 1 the lowest fee.
+	MaxFeeMultiple uint64
+	Memo           string
 	// Validity is at most protocol.MaxValidity, or protocol.MaxSequencedValidity with a Sequence. Zero selects
 	// DefaultValidity.
 	Validity time.Duration

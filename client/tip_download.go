@@ -42,7 +42,7 @@ func (l *Ledger) downloadTip(ctx context.Context, endpoint *Endpoint, cutoff boo
 	}
 	requestTime := bootclock.Now()
 	answer, err := getStateProofMethod.callAt(ctx, endpoint, &proofrelayv1.GetStateProofRequest{Key: protocol.BuildParametersKey()})
-	tip := &proofrelayv1.LedgerTip{Header: answer.GetHeader(), Parameters: answer.GetValue(), ParametersProof: answer.GetProof()}
+	tip := &proofrelayv1.LedgerTip{Header: answer.GetHeader(), Parameters: answer.GetValue(), ParametersProof: answer.GetProof(), FeeClass: answer.GetFeeClass()}
 	return &tipAnswer{LedgerTip: tip, requestTime: requestTime}, err
 }
 
@@ -57,6 +57,7 @@ func (l *Ledger) verifyTip(ctx context.Context, endpoint *Endpoint, answer *tipA
 	}
 	tip.hasRelayedQuorum = !tip.header.ChangesValidators() &&
 		l.hasRelayedQuorum(endpoint, trust.NewClaim(tip.header, answer.requestTime), answer.confirmations, nil)
+	tip.feeClass = l.findLowestFeeClass(answer)
 	tip.provesPaymentIDs = l.provesPaymentIDs(tip.header, answer.LedgerTip)
 	if tip.value, err = protocol.DecodeLedgerParameters(answer.GetParameters()); err != nil {
 		return tip, err
@@ -99,7 +100,7 @@ func (l *Ledger) readConfirmedTip(gateway *Endpoint, answer *tipAnswer) signingT
 	if err != nil {
 		return signingTip{}
 	}
-	return signingTip{endpoint: gateway, value: parameters, hasRelayedQuorum: true, claimedHeight: claim.Height}
+	return signingTip{endpoint: gateway, value: parameters, hasRelayedQuorum: true, claimedHeight: claim.Height, feeClass: l.findLowestFeeClass(answer)}
 }
 
 // downloadGatewayTip returns a tip that was requested since cutoff. One request serves both ledgers.

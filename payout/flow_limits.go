@@ -69,7 +69,7 @@ func (p *Payer) markExcessTransfers(ctx context.Context, transfers []*Entry, lim
 		return nil
 	}
 	denom, quota := candidates[0].Denom, *limit.quota
-	fee, err := p.options.Ledger.GetPaymentFee(ctx, denom)
+	fee, err := p.estimateFee(ctx, denom)
 	// Signing refuses each transfer of an unknown denom.
 	if err != nil && protocol.GetRejectionCode(err) != protocol.CodeUnknownDenom {
 		return err

@@ -7,6 +7,15 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
+// estimateFee returns the fee with which a withdrawal of denom would be signed now.
+func (p *Payer) estimateFee(ctx context.Context, denom string) (protocol.Amount, error) {
+	lowestFee, err := p.options.Ledger.GetPaymentFee(ctx, denom)
+	if err != nil {
+		return lowestFee, err
+	}
+	return p.options.Ledger.EstimateFee(ctx, lowestFee, p.options.MaxFeeMultiple)
+}
+
 // computeCosts returns the amount of each of entries with its fee.
 func (p *Payer) computeCosts(ctx context.Context, entries []*Entry) ([]protocol.Amount, error) {
 	fees := make(map[string]protocol.Amount)
@@ -15,7 +24,7 @@ func (p *Payer) computeCosts(ctx context.Context, entries []*Entry) ([]protocol.
 		fee, isKnown := fees[entry.Denom]
 		if !isKnown {
 			var err error
-			if fee, err = p.options.Ledger.GetPaymentFee(ctx, entry.Denom); err != nil {
+			if fee, err = p.estimateFee(ctx, entry.Denom); err != nil {
 				return nil, err
 			}
 			fees[entry.Denom] = fee

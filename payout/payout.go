@@ -56,6 +56,8 @@ type Options struct {
 	RefuseSends bool
 	// ConfirmUnusual permits the all-zero receiver, which is otherwise invalid with client.ErrUnusual.
 	ConfirmUnusual bool
+	// MaxFeeMultiple is that of client.PaymentRequest, for each withdrawal.
+	MaxFeeMultiple uint64
 	// CheckUnpaid, if set, can refuse withdrawals. Pay calls it with all unpaid entries before it signs any. Pay and RunRound
 	// also call it with newly signed entries, and submit those only if it returns nil. After client.ErrUnavailable they try again.
 	CheckUnpaid func(ctx context.Context, entries []*Entry) error

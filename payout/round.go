@@ -128,7 +128,7 @@ func (p *Payer) isSend(withdrawal Withdrawal) bool {
 func (p *Payer) buildRequest(entry *Entry) client.TransferRequest {
 	payment := client.PaymentRequest{
 		ID: entry.key, Receiver: entry.Receiver, Denom: entry.Denom, Amount: entry.Amount, Memo: entry.Memo, Validity: p.options.Window.Validity,
-		ConfirmUnusual: p.options.ConfirmUnusual,
+		ConfirmUnusual: p.options.ConfirmUnusual, MaxFeeMultiple: p.options.MaxFeeMultiple,
 	}
 	return client.TransferRequest{PaymentRequest: payment, Timeout: p.options.Window.Timeout}
 }

@@ -77,16 +77,20 @@ func (a *application) newChannelCommand() *cobra.Command {
 }
 
 // newChannelOperationCommand returns a command that executes the operation that build returns for the
-// minimum fee.
+// default fee.
 func (a *application) newChannelOperationCommand(
 	name, summary string, build func(fee protocol.Coin) protocol.Operation,
 ) *cobra.Command {
 	var key keyFlags
 	var fee protocol.Coin
+	var maxFeeMultiple uint64
 	wait := waitFlags{until: client.StateExecuted}
 	command := a.newLedgerCommand(name, summary, func(ctx context.Context, ledger *client.Ledger) (err error) {
 		fee.Denom = cmp.Or(normalizeName(fee.Denom), getFirstDenom(ledger))
 		if fee.Amount, err = ledger.GetMinimumFee(ctx, fee.Denom); err != nil {
+			return err
+		}
+		if fee.Amount, err = ledger.EstimateFee(ctx, fee.Amount, maxFeeMultiple); err != nil {
 			return err
 		}
 		privateKey, err := key.loadKey()
@@ -101,8 +105,9 @@ func (a *application) newChannelOperationCommand(
 	})
 	key.addFlags(command)
 	wait.addTimeoutFlag(command)
+	addMaxFeeMultipleFlag(command, &maxFeeMultiple)
 	command.Flags().StringVar(&fee.Denom, "fee-denom", "",
-		"`DENOM` of the minimum fee, and of a new channel's deposit (default: the ledger's first)")
+		"`DENOM` of the fee, and of a new channel's deposit (default: the ledger's first)")
 	return command
 }
 

@@ -20,7 +20,7 @@ import (
 type paymentArguments struct {
 	request  client.PaymentRequest
 	ledgerID string
-	// fee is empty for the minimum.
+	// fee is empty for the default.
 	fee string
 }
 
@@ -112,6 +112,7 @@ func (a *application) newPaymentCommand(summary string, options *paymentFlags) *
 	options.wait.addFlags(command)
 	addValidityFlag(command, &options.request.Validity)
 	addSignOnlyFlag(command, &options.signOnlyPath)
+	addMaxFeeMultipleFlag(command, &options.request.MaxFeeMultiple)
 	command.Flags().StringVar(&options.sequence, "sequence", "",
 		"account sequence `NUMBER`, or next, which implies --wait=saved: the payment executes only after the sender's lower numbers")
 	command.MarkFlagsMutuallyExclusive("sign-only", "wait")
@@ -175,6 +176,7 @@ func (a *application) runPayment(ctx context.Context, options *paymentFlags) err
 	if err != nil {
 		return err
 	}
+	a.printFeeNotice(ctx, ledger, request.Fee, request.MaxFeeMultiple)
 	if options.signOnlyPath != "" {
 		return a.saveTransaction(options.signOnlyPath, ledger, signed)
 	}

@@ -118,6 +118,7 @@ func (a *application) payOnce(
 			}
 		}
 		result.identifier = request.ID
+		a.printFeeNotice(ctx, ledger, request.Fee, request.MaxFeeMultiple)
 		result.status, err = ledger.Pay(ctx, key.Signer(), request, options)
 		return err
 	})
@@ -240,6 +241,7 @@ func (a *application) newCancelCommand() *cobra.Command {
 	command.Use += " --id ID --key FILE"
 	command.Long = summary + ".\n\nAn ID belongs to one account on one ledger, so --ledger must be the paying one."
 	addCancelFlags(command, &options.request.ID, &options.request.FeeDenom, &options.fee)
+	addMaxFeeMultipleFlag(command, &options.request.MaxFeeMultiple)
 	addConfirmUnusualFlag(command, &options.request.ConfirmUnusual)
 	options.key.addFlags(command)
 	options.wait.addTimeoutFlag(command)

@@ -51,6 +51,7 @@ func (a *application) newPayoutCommand() *cobra.Command {
 	a.addLedgerFlag(command, &options.ledgerID,
 		"`ID` of the paying ledger (default: the ledger that has the first row's denom; a key with funds on both needs it to pay from the second)")
 	addConfirmUnusualFlag(command, &options.ConfirmUnusual)
+	addMaxFeeMultipleFlag(command, &options.MaxFeeMultiple)
 	flags := command.Flags()
 	flags.StringVar(&options.storePath, "store", "",
 		"`FILE` that caches the states of the sender's ids (default: one per sender in $XDG_STATE_HOME/proofrelay/payout)")
@@ -213,6 +214,7 @@ func (a *application) runPayout(ctx context.Context, path string, options *payou
 	var entries []*payout.Entry
 	if err == nil {
 		err = options.wait.runWithTimeout(ctx, func(ctx context.Context) (err error) {
+			a.printFeeNotice(ctx, options.Ledger, protocol.Amount{}, options.MaxFeeMultiple)
 			entries, err = payer.Pay(ctx, withdrawals, func(entries []*payout.Entry, outage error) {
 				if entries != nil && !a.payment.mayBeSubmitted {
 					a.payment.markSubmitted()

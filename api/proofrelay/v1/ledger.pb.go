@@ -2271,7 +2271,9 @@ type GetStateProofResponse struct {
 	Value  []byte `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
 	Header []byte `protobuf:"bytes,3,opt,name=header,proto3" json:"header,omitempty"`
 	// An ICS-23 CommitmentProof under the protocol_root of header.
-	Proof         []byte `protobuf:"bytes,4,opt,name=proof,proto3" json:"proof,omitempty"`
+	Proof []byte `protobuf:"bytes,4,opt,name=proof,proto3" json:"proof,omitempty"`
+	// The endpoint's fee estimate, as in LedgerTip. It is not proven.
+	FeeClass      uint32 `protobuf:"varint,5,opt,name=fee_class,json=feeClass,proto3" json:"fee_class,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2332,6 +2334,13 @@ func (x *GetStateProofResponse) GetProof() []byte {
 		return x.Proof
 	}
 	return nil
+}
+
+func (x *GetStateProofResponse) GetFeeClass() uint32 {
+	if x != nil {
+		return x.FeeClass
+	}
+	return 0
 }
 
 type ListChannelsRequest struct {
@@ -3188,12 +3197,13 @@ const file_proofrelay_v1_ledger_proto_rawDesc = "" +
 	"\x06header\x18\x02 \x01(\fR\x06header\x12\x16\n" +
 	"\x06proofs\x18\x03 \x03(\fR\x06proofs\"(\n" +
 	"\x14GetStateProofRequest\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\"s\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\"\x90\x01\n" +
 	"\x15GetStateProofResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
 	"\x06header\x18\x03 \x01(\fR\x06header\x12\x14\n" +
-	"\x05proof\x18\x04 \x01(\fR\x05proof\"U\n" +
+	"\x05proof\x18\x04 \x01(\fR\x05proof\x12\x1b\n" +
+	"\tfee_class\x18\x05 \x01(\rR\bfeeClass\"U\n" +
 	"\x13ListChannelsRequest\x12(\n" +
 	"\x10first_channel_id\x18\x01 \x01(\x04R\x0efirstChannelId\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"r\n" +

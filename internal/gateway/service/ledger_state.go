@@ -170,6 +170,7 @@ func (s *Ledger) GetStateProof(
 	}
 	return connect.NewResponse(&proofrelayv1.GetStateProofResponse{
 		Height: proven.Header.Height(), Header: proven.Header.Encoded, Value: proven.Value, Proof: proven.Proof,
+		FeeClass: uint32(proven.FeeClass),
 	}), nil
 }
 

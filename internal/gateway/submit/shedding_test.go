@@ -11,24 +11,24 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-func signWithFee(accountIndex int, fee uint64) []byte {
-	return signSend(accountIndex, func(edited *protocol.Transaction) { edited.Operation.(*protocol.Send).Fee = protocol.NewAmount(fee) })
+func signWithFee(fee uint64) []byte {
+	return signSend(0, func(edited *protocol.Transaction) { edited.Operation.(*protocol.Send).Fee = protocol.NewAmount(fee) })
 }
 
 func TestFullGatewayAdmitsAHigherFee(t *testing.T) {
 	runWithNetwork(t, nil, func(t *testing.T, n *fakeNetwork) {
 		n.quotas.pending.addWeight(clientKey{address: abuserAddress}, pendingCapacity)
-		require.ErrorContains(t, n.Submit(walletAddress, [][]byte{signWithFee(0, 1)}).Err, "are waiting")
-		require.ErrorContains(t, n.Submit(walletAddress, [][]byte{signWithFee(0, 10), signWithFee(0, 1)}).Err, "are waiting")
-		require.Equal(t, []protocol.Code{""}, n.submitForCodes(walletAddress, signWithFee(0, 2)))
+		require.ErrorContains(t, n.Submit(walletAddress, [][]byte{signWithFee(1)}).Err, "are waiting")
+		require.ErrorContains(t, n.Submit(walletAddress, [][]byte{signWithFee(10), signWithFee(1)}).Err, "are waiting")
+		require.Equal(t, []protocol.Code{""}, n.submitForCodes(walletAddress, signWithFee(2)))
 	})
 }
 
 func TestRefusedSenderCanRaiseItsFee(t *testing.T) {
 	runWithNetwork(t, nil, func(t *testing.T, n *fakeNetwork) {
 		n.quotas.overloads.addPenalty(senderKey{sender: ledgertest.DeriveAccountKey(0).Address()}, maxPenalty, time.Now())
-		require.Equal(t, []protocol.Code{protocol.CodeOverloaded}, n.submitForCodes(walletAddress, signWithFee(0, 1)))
-		require.Equal(t, []protocol.Code{""}, n.submitForCodes(walletAddress, signWithFee(0, 2)))
+		require.Equal(t, []protocol.Code{protocol.CodeOverloaded}, n.submitForCodes(walletAddress, signWithFee(1)))
+		require.Equal(t, []protocol.Code{""}, n.submitForCodes(walletAddress, signWithFee(2)))
 	})
 }
 

@@ -65,7 +65,7 @@ func (s *Source) ProveState(ctx context.Context, key []byte, minHeight uint64) (
 		if err != nil {
 			return nil, err
 		}
-		proven := &StateProof{Proof: answer.GetProof()}
+		proven := &StateProof{Proof: answer.GetProof(), FeeClass: protocol.ConvertFeeClass(answer.GetFeeClass())}
 		if len(answer.GetValue()) > 0 {
 			proven.Value = answer.GetValue()
 		}

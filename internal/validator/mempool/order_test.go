@@ -31,10 +31,10 @@ func (c *cluster) signWithFee(accountIndex, count int, feeMultiple uint64) (tran
 	return transactions
 }
 
-// deliverWithFee pools bundleCount bundles of ten transfers from the peer with the given first byte.
-func (c *cluster) deliverWithFee(pool *Pool, originByte byte, bundleCount int, feeMultiple uint64) {
+// deliverWithFee pools bundleCount bundles of ten transfers from one peer.
+func (c *cluster) deliverWithFee(pool *Pool, bundleCount int, feeMultiple uint64) {
 	for range bundleCount {
-		deliverBundle(pool, peer.ID{originByte}, protocol.EncodeBundle(c.signWithFee(int(originByte), 10, feeMultiple)))
+		deliverBundle(pool, peer.ID{1}, protocol.EncodeBundle(c.signWithFee(1, 10, feeMultiple)))
 	}
 }
 
@@ -64,10 +64,10 @@ func listDigests(bundles []*ledger.Bundle) map[protocol.Hash]bool {
 func TestFullBlockTakesHigherFeesFirstAndSharesAQuarter(t *testing.T) {
 	c, pool := newSmallCluster(t)
 	require.Zero(t, estimateAfterFlush(pool))
-	c.deliverWithFee(pool, 1, 30, 1)
+	c.deliverWithFee(pool, 30, 1)
 	require.EqualValues(t, 1, estimateAfterFlush(pool))
-	c.deliverWithFee(pool, 1, 30, 2)
-	c.deliverWithFee(pool, 1, 4, 10)
+	c.deliverWithFee(pool, 30, 2)
+	c.deliverWithFee(pool, 4, 10)
 	pool.limits.now = func() time.Time { return time.Now().Add(time.Minute) } // Only the backlog remains.
 	require.EqualValues(t, 2, estimateAfterFlush(pool))
 	block := c.finalizeBlock(pool.ListCandidates()...)
@@ -154,7 +154,7 @@ func TestCancelOvertakesAPaymentThatArrivesAfterIt(t *testing.T) {
 	c := newCluster(t, 1, 0)
 	pool := c.pools[0]
 	cancel := c.SignPayment(0, "17", c.BuildCancel())
-	c.deliverWithFee(pool, 1, 1, 1)
+	c.deliverWithFee(pool, 1, 1)
 	deliverBundle(pool, peer.ID{1}, protocol.EncodeBundle([][]byte{cancel}))
 	deliverBundle(pool, peer.ID{2}, protocol.EncodeBundle([][]byte{c.signPayment("17", 5, 0)}))
 	require.Equal(t, [][]byte{cancel}, listPooled(pool)[10:11])
@@ -180,10 +180,10 @@ func TestDraftIsOvertakenByAReplacementOrByAHigherFeeThatDoesNotFit(t *testing.T
 	require.True(t, pool.IsDraftOvertaken(drafted))
 
 	c, pool = newSmallCluster(t)
-	c.deliverWithFee(pool, 1, 30, 1)
+	c.deliverWithFee(pool, 30, 1)
 	drafted = listDigests(pool.ListCandidates()[:15])
-	c.deliverWithFee(pool, 1, 3, 10)
+	c.deliverWithFee(pool, 3, 10)
 	require.False(t, pool.IsDraftOvertaken(drafted))
-	c.deliverWithFee(pool, 1, 3, 10)
+	c.deliverWithFee(pool, 3, 10)
 	require.True(t, pool.IsDraftOvertaken(drafted))
 }

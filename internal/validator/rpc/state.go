@@ -52,7 +52,9 @@ func (s *ledgerService) GetStateProof(_ context.Context, request *connect.Reques
 	if err != nil {
 		return nil, err
 	}
-	return connect.NewResponse(&proofrelayv1.GetStateProofResponse{Height: latest.Height, Value: value, Header: latest.SignedHeader, Proof: proof}), nil
+	return connect.NewResponse(&proofrelayv1.GetStateProofResponse{
+		Height: latest.Height, Value: value, Header: latest.SignedHeader, Proof: proof, FeeClass: uint32(s.Mempool.EstimateFeeClass()),
+	}), nil
 }
 
 func (s *ledgerService) ListChannels(ctx context.Context, request *connect.Request[proofrelayv1.ListChannelsRequest]) (*connect.Response[proofrelayv1.ListChannelsResponse], error) {

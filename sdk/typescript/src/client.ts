@@ -4,6 +4,7 @@ import { DepositFollower, type DepositPage, type FollowOptions } from "./deposit
 import { Endpoint } from "./endpoint.ts";
 import { EndpointPool } from "./endpoints.ts";
 import { PaymentConflictError, RejectionError, sanitizeText, UnavailableError } from "./errors.ts";
+import { type FeeOptions, selectDefaultFee } from "./fee.ts";
 import { formatAddress, getAddress, parseAddress, type Signer } from "./keys.ts";
 import { Ledger } from "./ledger.ts";
 import { Lookup } from "./lookup.ts";
@@ -17,7 +18,7 @@ import type { Status, UnusedId } from "./status.ts";
 import { computeTimeoutHeight, estimateTip, MAX_TIMEOUT_MS } from "./timeout.ts";
 import { decodeTransaction, MAX_SEQUENCED_VALIDITY_MS, MAX_VALIDITY_MS, parseReceiver, signCancel, type SignedTransaction, signTransaction, type UnsignedTransaction } from "./transaction.ts";
 import { parseBytes } from "./transport.ts";
-import { computeLeastFee, type UnusualOptions } from "./unusual.ts";
+import type { UnusualOptions } from "./unusual.ts";
 import { checkWaitOptions, Waiter, type WaitOptions } from "./wait.ts";
 
 const DEFAULT_VALIDITY_MS = 120_000;
@@ -42,7 +43,7 @@ export interface CallOptions {
   signal?: AbortSignal;
 }
 
-export interface PaymentRequest extends UnusualOptions {
+export interface PaymentRequest extends UnusualOptions, FeeOptions {
   /** The caller's exact identifier, such as a withdrawal's UUID. The paying ledger executes at most one transaction per signer and id. */
   id?: string;
   /** Its prefix selects the ledger that credits the payment. */
@@ -51,7 +52,7 @@ export interface PaymentRequest extends UnusualOptions {
   denom: string;
   /** In base units. */
   amount: bigint;
-  /** Paid on top of amount. By default the denom's minimum fee, or twice that with an id. */
+  /** Paid on top of amount. The least fee is the denom's minimum fee, or twice that with an id. For the default, see maxFeeMultiple. */
   fee?: bigint;
   memo?: string;
   /** How long a block can execute the transaction: by default 2 minutes, and at most 5, or 5 days with a sequence. */
@@ -73,13 +74,13 @@ export interface PayRequest extends TransferRequest {
   id: string;
 }
 
-export interface CancelRequest extends UnusualOptions {
+export interface CancelRequest extends UnusualOptions, FeeOptions {
   /** These two are those of the payment. */
   ledgerId: string;
   id: string;
   /** Any denom of the ledger. */
   feeDenom: string;
-  /** Paid only if the cancel uses the ID. By default twice the denom's minimum fee. */
+  /** Paid only if the cancel uses the ID. The least fee is twice the denom's minimum fee. For the default, see maxFeeMultiple. */
   fee?: bigint;
 }
 
@@ -204,8 +205,8 @@ export class Client {
 
   /** Signs the transaction of cancelPayment. It submits nothing. */
   async signCancel(signer: Signer, request: CancelRequest, { signal }: CallOptions = {}): Promise<SignedTransaction> {
-    const { ledgerId, id, feeDenom, fee, confirmUnusual } = request;
-    const envelope = await buildEnvelope(selectRoute(this.#ledgers, ledgerId)[0], { id, denom: feeDenom, fee, confirmUnusual }, signal);
+    const { ledgerId, id, feeDenom, fee, maxFeeMultiple, confirmUnusual } = request;
+    const envelope = await buildEnvelope(selectRoute(this.#ledgers, ledgerId)[0], { id, denom: feeDenom, fee, maxFeeMultiple, confirmUnusual }, signal);
     return signCancel(this.#network, signer, { ...envelope, id, feeDenom });
   }
 
@@ -299,6 +300,6 @@ async function buildEnvelope(source: Ledger, request: Omit<PaymentRequest, "rece
   }
   const sequence = request.sequence === undefined ? undefined : { number: request.sequence, validFromHeight: tip.height };
   const { minimumFee } = listed;
-  const fee = request.fee ?? computeLeastFee(minimumFee, id !== undefined);
+  const fee = request.fee ?? selectDefaultFee(minimumFee, tip.feeClass, request);
   return { ledgerId: source.id, validUntilHeight: tip.height + validityBlocks, id, sequence, fee, minimumFee, confirmUnusual };
 }

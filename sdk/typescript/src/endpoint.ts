@@ -145,7 +145,7 @@ export class Endpoint {
     try {
       const requestTimeMs = this.#tips.requestTime;
       const response = await this.#tips.response;
-      if (!this.isGateway) return { header: response.header, parameters: response.value, parametersProof: response.proof, requestTimeMs };
+      if (!this.isGateway) return { header: response.header, parameters: response.value, parametersProof: response.proof, feeClass: response.feeClass, requestTimeMs };
       return { ...findTip(response, ledgerId), requestTimeMs };
     } catch (error) {
       this.#tips = undefined;

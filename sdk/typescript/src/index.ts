@@ -1,4 +1,5 @@
 export { type Balances, type CallOptions, type CancelRequest, Client, type ClientOptions, type PaymentRequest, type PayRequest, type TransferRequest } from "./client.ts";
+export type { FeeOptions } from "./fee.ts";
 export type { Deposit, DepositPage, FollowOptions } from "./deposits.ts";
 export { HistoryPrunedError, InvalidProofError, PaymentConflictError, RejectionError, UnavailableError, UsedInGenesisError } from "./errors.ts";
 export { createSigner, generateSeed, getAddress, parseKeyFile, type Signer } from "./keys.ts";

@@ -12,6 +12,7 @@ import { computeHash, MAX_HEADER_SIZE, requireValid } from "./codec.ts";
 import type { Endpoint } from "./endpoint.ts";
 import type { EndpointPool } from "./endpoints.ts";
 import { isCertainOverload, LagError, UnavailableError } from "./errors.ts";
+import { parseFeeClass } from "./fee.ts";
 import { computeBlockHash, decodeHeader, getCommitTime, requireVersion2, type TrustedHeader, verifyHeader } from "./header.ts";
 import { getNextSlotTime, type LedgerConfig } from "./network.ts";
 import { PaymentFinder } from "./payment-finder.ts";
@@ -133,7 +134,7 @@ export class Ledger {
     return this.#sets.getSet(hash);
   }
 
-  async getTip(options: RetryOptions): Promise<{ height: bigint; value: Denom[]; header: TrustedHeader }> {
+  async getTip(options: RetryOptions): Promise<{ height: bigint; value: Denom[]; header: TrustedHeader; feeClass: number }> {
     const tip = await this.queryLatest((endpoint) => this.#requestTip(endpoint), verifyTipDenoms, options);
     if (tip.value.length >= this.denoms.length) this.denoms = structuredClone(tip.value);
     return tip;
@@ -144,14 +145,14 @@ export class Ledger {
    * exception: a wallet must not submit unless it can also confirm the result.
    *
    * Retired keys can forge that tip, and any relayer can collect a fee. So only a confirmed tip raises the minimum fee
-   * of defaultFeeDenom, which is undefined if the caller chooses the fee.
+   * of defaultFeeDenom, which is undefined if the caller chooses the fee, and only a confirmed tip has a fee estimate.
    */
-  async getSigningTip(defaultFeeDenom: string | undefined, signal?: AbortSignal): Promise<{ height: bigint; value: Denom[] }> {
+  async getSigningTip(defaultFeeDenom: string | undefined, signal?: AbortSignal): Promise<{ height: bigint; value: Denom[]; feeClass: number }> {
     return this.getTip({ signal }).catch(async (error: unknown) => {
       const tip = await this.#queryUnconfirmed(error, (endpoint) => this.#requestTip(endpoint), verifyTipDenoms, signal);
       const listed = tip.value.find(({ name }) => name === defaultFeeDenom);
       if (listed && listed.minimumFee > this.#getKnownFee(listed.name)) throw error;
-      return tip;
+      return { ...tip, feeClass: 0 };
     });
   }
 
@@ -225,7 +226,7 @@ export class Ledger {
   /**
    * Returns the highest of a quorum's proven answers. A proof shows that an answer was true at its height, but not
    * that the height is recent. The result is never below a header that was verified before the call, so a balance
-   * reflects every transfer that the caller has seen.
+   * reflects every transfer that the caller has seen. feeClass is the lowest of their fee estimates, so no liar raises it.
    *
    * The answer of onlyGateway suffices if its block is the latest that is due, since the schedule rules out a newer one.
    * With a wrong clock, it is still at least as high as what a quorum gave within CONFIRMATION_LIFETIME_MS.
@@ -234,7 +235,7 @@ export class Ledger {
     request: (endpoint: Endpoint, minHeight: bigint, signal: AbortSignal) => Promise<Fields>,
     verifyValue: (header: TrustedHeader, response: Fields) => Value,
     { onlyGateway, ...options }: RetryOptions & { onlyGateway?: Endpoint },
-  ): Promise<{ height: bigint; value: Value; header: TrustedHeader }> {
+  ): Promise<{ height: bigint; value: Value; header: TrustedHeader; feeClass: number }> {
     const minHeight = this.#verifiedHeight;
     const send = async (endpoint: Endpoint, requestSignal: AbortSignal) => {
       const response = await request(endpoint, minHeight, requestSignal);
@@ -242,7 +243,7 @@ export class Ledger {
       requireVersion2(header);
       const value = verifyValue(header, response);
       await this.authenticateHeader(endpoint, header, requestSignal);
-      return { height: header.height, value, header };
+      return { height: header.height, value, header, feeClass: parseFeeClass(response.feeClass) };
     };
     const startTime = Date.now();
     if (onlyGateway && Math.abs(startTime - this.#quorumTime) < CONFIRMATION_LIFETIME_MS) {
@@ -259,7 +260,8 @@ export class Ledger {
         send,
         selectResult: (answers, isLast) => {
           const { value } = answers.reduce((first, second) => (second.value.height > first.value.height ? second : first));
-          return this.pool.isQuorum(answers) && (value.height >= minHeight || isLast) ? value : undefined;
+          const feeClass = Math.min(...answers.map((answer) => answer.value.feeClass));
+          return this.pool.isQuorum(answers) && (value.height >= minHeight || isLast) ? { ...value, feeClass } : undefined;
         },
       });
       if (highest.height < minHeight) {
