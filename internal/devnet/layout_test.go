@@ -59,7 +59,14 @@ func TestMovedDirectoryIsStillConsistent(t *testing.T) {
 	alice, err := keyfile.ReadPublicKey(devnet.GetAccountKeyPath("alice"))
 	require.NoError(t, err)
 	balances := make(map[protocol.Address]protocol.Amount)
-	require.NoError(t, initial.Ledgers[1].ScanAccounts(func(account genesis.Account) { balances[account.Address] = account.Balances[0] }))
+	require.NoError(t, initial.Ledgers[1].ScanAccounts(func(accounts []genesis.Account) func() error {
+		return func() error {
+			for _, account := range accounts {
+				balances[account.Address] = account.Balances[0]
+			}
+			return nil
+		}
+	}))
 	require.Equal(t, protocol.NewAmount(DemoBalance), balances[alice.Address()])
 }
 

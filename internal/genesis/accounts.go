@@ -2,12 +2,14 @@ package genesis
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"runtime"
 	"slices"
 
 	"github.com/proofrelay/proofrelay/protocol"
@@ -17,12 +19,8 @@ import (
 // address: the address, then one amount per native denom.
 const accountsFormat = "PRA1"
 
-const (
-	// accountsChunkBytes is the unit in which an accounts file is hashed and decoded. It exceeds the largest record.
-	accountsChunkBytes = 1 << 18
-	// accountBatchCount is the number of decoded chunks in memory.
-	accountBatchCount = 8
-)
+// accountsChunkBytes is the unit in which an accounts file is decoded. It exceeds the largest record.
+const accountsChunkBytes = 1 << 18
 
 // Account is an account's initial balances.
 type Account struct {
@@ -31,28 +29,24 @@ type Account struct {
 	Balances []protocol.Amount
 }
 
-// accountChecker checks that addresses ascend and that no denom's supply overflows.
-type accountChecker struct {
-	ledger   *Ledger
-	previous protocol.Address
-	supplies []protocol.Amount
+// AddBalances adds an account's balances to supplies. Both have one amount per entry of denoms.
+func AddBalances(denoms []Denom, supplies, balances []protocol.Amount) error {
+	if len(balances) != len(supplies) {
+		return fmt.Errorf("account has %d balances, expected %d", len(balances), len(supplies))
+	}
+	for index := range balances {
+		var ok bool
+		if supplies[index], ok = supplies[index].Add(balances[index]); !ok {
+			return fmt.Errorf("total supply of denom %q overflows 256 bits", denoms[index].Name)
+		}
+	}
+	return nil
 }
 
-func (c *accountChecker) checkAccount(account Account) error {
-	if c.supplies == nil {
-		c.supplies = make([]protocol.Amount, len(c.ledger.Denoms))
-	} else if c.previous.Compare(account.Address) >= 0 {
-		return fmt.Errorf("address %s is repeated or out of order", protocol.FormatAddress(c.ledger.ID, account.Address))
-	}
-	c.previous = account.Address
-	if len(account.Balances) != len(c.supplies) {
-		return fmt.Errorf("account has %d balances, expected %d", len(account.Balances), len(c.supplies))
-	}
-	for index, balance := range account.Balances {
-		var ok bool
-		if c.supplies[index], ok = c.supplies[index].Add(balance); !ok {
-			return fmt.Errorf("total supply of denom %q overflows 256 bits", c.ledger.Denoms[index].Name)
-		}
+// checkOrder fails unless address follows previous, which is empty for the first account.
+func (l *Ledger) checkOrder(previous, address []byte) error {
+	if bytes.Compare(previous, address) >= 0 {
+		return fmt.Errorf("address %s is repeated or out of order", protocol.FormatAddress(l.ID, protocol.Address(address)))
 	}
 	return nil
 }
@@ -61,11 +55,14 @@ func (c *accountChecker) checkAccount(account Account) error {
 // sets l.AccountsFile.
 func (l *Ledger) WriteAccounts(path string, accounts []Account) error {
 	slices.SortFunc(accounts, func(left, right Account) int { return left.Address.Compare(right.Address) })
-	checker := accountChecker{ledger: l}
-	for _, account := range accounts {
-		if err := checker.checkAccount(account); err != nil {
+	supplies := make([]protocol.Amount, len(l.Denoms))
+	var previous []byte
+	for index := range accounts {
+		account := &accounts[index]
+		if err := cmp.Or(l.checkOrder(previous, account.Address[:]), AddBalances(l.Denoms, supplies, account.Balances)); err != nil {
 			return err
 		}
+		previous = account.Address[:]
 	}
 	file, err := os.Create(path)
 	if err != nil {
@@ -87,37 +84,35 @@ func (l *Ledger) WriteAccounts(path string, accounts []Account) error {
 	return err
 }
 
-// ScanAccounts calls visit for each account of l.AccountsFile in ascending order of address. It streams the file, and so
-// can compare it with l.AccountsHash only at the end: after an error the caller must discard what it has visited.
-// Account.Balances is valid only during the call.
-func (l *Ledger) ScanAccounts(visit func(account Account)) error {
+// AccountVisitor receives consecutive accounts, concurrently with other calls. The functions that it returns are
+// called one at a time, in ascending order of address, and accounts is valid until then.
+type AccountVisitor func(accounts []Account) (collect func() error)
+
+// ScanAccounts passes the accounts of l.AccountsFile to visit. It streams the file, and so can compare it with
+// l.AccountsHash only at the end: after an error the caller must discard what it has collected.
+func (l *Ledger) ScanAccounts(visit AccountVisitor) error {
 	file, err := os.Open(l.AccountsFile)
 	if err != nil {
 		return fmt.Errorf("accounts_file of ledger %s: %w", l.ID, err)
 	}
 	defer file.Close()
-	// Hashing, decoding and visiting each take a similar time, and run concurrently.
-	contents, hashed := io.Pipe()
 	digest := sha256.New()
+	contents := bufio.NewReaderSize(io.TeeReader(file, digest), accountsChunkBytes)
+	// results has one channel for each chunk that is being decoded, in the order of the file.
+	results := make(chan chan func() error, 2*runtime.GOMAXPROCS(0))
+	var splitErr, collectErr error
 	go func() {
-		_, err := io.CopyBuffer(io.MultiWriter(digest, hashed), struct{ io.Reader }{file}, make([]byte, accountsChunkBytes))
-		hashed.CloseWithError(err)
+		defer close(results)
+		splitErr = l.splitRecords(contents, func(records []byte, accountCount int) {
+			result := make(chan func() error, 1)
+			results <- result
+			go func() { result <- l.visitRecords(records, accountCount, visit) }()
+		})
 	}()
-	decoded := make(chan *accountBatch, accountBatchCount)
-	spare := make(chan *accountBatch, accountBatchCount)
-	for range accountBatchCount {
-		spare <- new(accountBatch)
-	}
-	var decodeErr error
-	go func() {
-		defer close(decoded)
-		decodeErr = l.decodeAccounts(bufio.NewReaderSize(contents, 2*accountsChunkBytes), spare, decoded)
-	}()
-	for batch := range decoded {
-		for index, address := range batch.addresses {
-			visit(Account{Address: address, Balances: batch.balances[index*len(l.Denoms):][:len(l.Denoms)]})
+	for result := range results {
+		if collect := <-result; collectErr == nil {
+			collectErr = collect()
 		}
-		spare <- batch
 	}
 	if _, err := io.Copy(io.Discard, contents); err != nil {
 		return fmt.Errorf("accounts_file of ledger %s: %w", l.ID, err)
@@ -125,50 +120,75 @@ func (l *Ledger) ScanAccounts(visit func(account Account)) error {
 	if actual := protocol.Hash(digest.Sum(nil)); actual != l.AccountsHash {
 		return fmt.Errorf("%s: SHA-256 digest is %s, but accounts_sha256 is %s", l.AccountsFile, actual, l.AccountsHash)
 	}
-	if decodeErr != nil {
-		return fmt.Errorf("%s: %w", l.AccountsFile, decodeErr)
+	if err := cmp.Or(collectErr, splitErr); err != nil {
+		return fmt.Errorf("%s: %w", l.AccountsFile, err)
 	}
 	return nil
 }
 
-// accountBatch holds consecutive accounts, with one balance per denom for each.
-type accountBatch struct {
-	addresses []protocol.Address
-	balances  []protocol.Amount
-}
-
-// decodeAccounts fills the batches of spare, and sends them to decoded.
-func (l *Ledger) decodeAccounts(contents *bufio.Reader, spare <-chan *accountBatch, decoded chan<- *accountBatch) error {
+// splitRecords checks the order of the records in contents, and passes chunks of whole records to visit.
+func (l *Ledger) splitRecords(contents *bufio.Reader, visit func(records []byte, accountCount int)) error {
 	if format, _ := contents.Peek(len(accountsFormat)); string(format) != accountsFormat {
 		return fmt.Errorf("format is %q, expected %q", format, accountsFormat)
 	}
 	_, _ = contents.Discard(len(accountsFormat)) // Discarding peeked bytes cannot fail.
-	checker := accountChecker{ledger: l}
+	var previous []byte
 	for {
-		chunk, readErr := contents.Peek(accountsChunkBytes)
-		// The end of a chunk may be a part of a record, unless the file ends there.
-		reservedBytes := protocol.AddressSize + len(l.Denoms)*protocol.MaxAmountSize
-		if readErr != nil {
-			reservedBytes = 0
+		peeked, err := contents.Peek(accountsChunkBytes)
+		if err != nil && !errors.Is(err, io.EOF) {
+			return err
 		}
-		batch := <-spare
-		batch.addresses, batch.balances = batch.addresses[:0], batch.balances[:0]
-		reader := protocol.NewReader(chunk)
-		for reader.Len() > reservedBytes {
-			address := reader.ReadAddress("address")
-			for range l.Denoms {
-				batch.balances = append(batch.balances, reader.ReadAmount("balance"))
-			}
-			account := Account{Address: address, Balances: batch.balances[len(batch.balances)-len(l.Denoms):]}
-			if err := cmp.Or(reader.Err(), checker.checkAccount(account)); err != nil {
+		chunk := bytes.Clone(peeked)
+		var size, accountCount int
+		for recordSize := l.measureRecord(chunk); recordSize > 0; recordSize = l.measureRecord(chunk[size:]) {
+			address := chunk[size:][:protocol.AddressSize]
+			if err := l.checkOrder(previous, address); err != nil {
 				return err
 			}
-			batch.addresses = append(batch.addresses, address)
+			previous = address
+			size += recordSize
+			accountCount++
 		}
-		decoded <- batch
-		if readErr != nil {
-			return nil // ScanAccounts gets a read error again.
+		if size == 0 && len(chunk) > 0 {
+			return fmt.Errorf("the last account is truncated at %d bytes", len(chunk))
 		}
-		_, _ = contents.Discard(len(chunk) - reader.Len())
+		if size == 0 {
+			return nil
+		}
+		visit(chunk[:size], accountCount)
+		_, _ = contents.Discard(size)
 	}
+}
+
+// measureRecord returns the size of the first record of chunk, or 0 if it is incomplete. An amount starts with its length.
+func (l *Ledger) measureRecord(chunk []byte) int {
+	size := protocol.AddressSize
+	for range l.Denoms {
+		if size >= len(chunk) {
+			return 0
+		}
+		size += 1 + int(chunk[size])
+	}
+	if size > len(chunk) {
+		return 0
+	}
+	return size
+}
+
+func (l *Ledger) visitRecords(records []byte, accountCount int, visit AccountVisitor) (collect func() error) {
+	reader := protocol.NewReader(records)
+	accounts := make([]Account, accountCount)
+	balances := make([]protocol.Amount, accountCount*len(l.Denoms))
+	for index := range accounts {
+		account := &accounts[index]
+		account.Address = reader.ReadAddress("address")
+		account.Balances = balances[index*len(l.Denoms):][:len(l.Denoms)]
+		for denomIndex := range account.Balances {
+			account.Balances[denomIndex] = reader.ReadAmount("balance")
+		}
+	}
+	if reader.Finish() != nil {
+		return reader.Finish
+	}
+	return visit(accounts)
 }

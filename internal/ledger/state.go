@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/proofrelay/proofrelay/internal/genesis"
 	"github.com/proofrelay/proofrelay/internal/ledger/bank"
@@ -26,18 +27,23 @@ type State struct {
 }
 
 // NewGenesisState returns the state at height 0. scanAccounts, such as genesis.Ledger.ScanAccounts,
-// must call visit for each account in ascending order of address.
-func NewGenesisState(parameters *Parameters, scanAccounts func(visit func(genesis.Account)) error) (*State, error) {
+// supplies the accounts.
+func NewGenesisState(parameters *Parameters, scanAccounts func(genesis.AccountVisitor) error) (*State, error) {
 	state := &State{metadata: newGenesisMetadata(parameters)}
 	builder := bank.NewBuilder(len(parameters.Denoms))
-	var accountErr error
-	scanErr := scanAccounts(func(account genesis.Account) {
-		if accountErr == nil {
-			accountErr = state.addGenesisAccount(builder, account)
+	err := scanAccounts(func(accounts []genesis.Account) func() error {
+		records, supplies, err := encodeGenesisAccounts(parameters.view.Host.Denoms, accounts)
+		return func() error {
+			if err != nil {
+				return err
+			}
+			return cmp.Or(state.addNativeSupplies(supplies), builder.AddRecords(records))
 		}
 	})
-	state.balances = builder.Build()
-	if err := cmp.Or(scanErr, accountErr); err != nil {
+	if err == nil {
+		state.balances, err = builder.Build()
+	}
+	if err != nil {
 		return nil, fmt.Errorf("genesis accounts: %w", err)
 	}
 	initial := execution{metadata: state.metadata, channels: channel.NewGenesisEditor()}
@@ -75,18 +81,30 @@ func newGenesisMetadata(parameters *Parameters) metadata {
 	}
 }
 
-func (s *State) addGenesisAccount(builder *bank.Builder, account genesis.Account) error {
-	if expected := len(s.parameters.view.Host.Denoms); len(account.Balances) != expected {
-		return fmt.Errorf("account has %d balances, expected %d", len(account.Balances), expected)
+// encodeGenesisAccounts returns the balance records of accounts, and their sum per denom.
+func encodeGenesisAccounts(denoms []genesis.Denom, accounts []genesis.Account) (records []byte, supplies []protocol.Amount, err error) {
+	supplies = make([]protocol.Amount, len(denoms))
+	for index := range accounts {
+		account := &accounts[index]
+		if err := genesis.AddBalances(denoms, supplies, account.Balances); err != nil {
+			return nil, nil, err
+		}
+		if records = bank.AppendAccount(records, &account.Address, account.Balances); index == 0 {
+			records = slices.Grow(records, len(records)*len(accounts))
+		}
 	}
-	for index, balance := range account.Balances {
+	return records, supplies, nil
+}
+
+func (s *State) addNativeSupplies(added []protocol.Amount) error {
+	for index, amount := range added {
 		var ok bool
 		supply := &s.denomStates[index].nativeSupply
-		if *supply, ok = supply.Add(balance); !ok {
+		if *supply, ok = supply.Add(amount); !ok {
 			return fmt.Errorf("total supply of denom %q overflows 256 bits", s.parameters.Denoms[index].Name)
 		}
 	}
-	return builder.AddAccount(account.Address, account.Balances)
+	return nil
 }
 
 // computeHostDigest commits to everything outside the balance trie and the channel state.

@@ -42,9 +42,10 @@ func (m model) buildState(t require.TestingT) bank.State {
 	}
 	builder := bank.NewBuilder(denomCount)
 	for _, address := range slices.SortedFunc(maps.Keys(accounts), protocol.Address.Compare) {
-		require.NoError(t, builder.AddAccount(address, accounts[address]))
+		require.NoError(t, builder.AddRecords(bank.AppendAccount(nil, &address, accounts[address])))
 	}
-	state := builder.Build()
+	state, err := builder.Build()
+	require.NoError(t, err)
 	require.Len(t, accounts, state.AccountCount())
 	return state
 }
@@ -181,13 +182,4 @@ func TestTotalsAreVersionedAndCoveredByTheirDigest(t *testing.T) {
 		}
 	}
 	require.Len(t, digests, 1+3*denomCount)
-}
-
-func TestBuilderRejectsUnsortedAccountsAndExtraDenoms(t *testing.T) {
-	builder := bank.NewBuilder(1)
-	amounts := []protocol.Amount{protocol.NewAmount(5)}
-	require.NoError(t, builder.AddAccount(protocol.Address{2}, amounts))
-	require.ErrorContains(t, builder.AddAccount(protocol.Address{2}, amounts), "repeated or out of order")
-	require.ErrorContains(t, builder.AddAccount(protocol.Address{1}, amounts), "repeated or out of order")
-	require.ErrorContains(t, builder.AddAccount(protocol.Address{3}, slices.Repeat(amounts, 2)), "has 2 amounts")
 }

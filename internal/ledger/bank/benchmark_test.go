@@ -31,12 +31,16 @@ var listSortedAddresses = sync.OnceValue(func() []protocol.Address {
 func buildLargeState(b *testing.B) bank.State {
 	builder := bank.NewBuilder(denomCount)
 	amounts := slices.Repeat([]protocol.Amount{protocol.NewAmount(1e15)}, 3)
+	var record []byte
 	for _, address := range listSortedAddresses() {
-		if err := builder.AddAccount(address, amounts); err != nil {
+		record = bank.AppendAccount(record[:0], &address, amounts)
+		if err := builder.AddRecords(record); err != nil {
 			b.Fatal(err)
 		}
 	}
-	return builder.Build()
+	state, err := builder.Build()
+	require.NoError(b, err)
+	return state
 }
 
 func measureHeapBytes() float64 {

@@ -31,15 +31,11 @@ type Builder struct {
 	workers      errgroup.Group
 	records      balanceleaf.Bucket // the unfinished shard
 	accountCount int                // in records
-	lastAddress  protocol.Address
-	hasAccounts  bool
+	shardIndex   byte               // of records
 
-	// isUnverified is set if the records come from addUnverifiedRecords, so that the workers must validate them.
-	isUnverified bool
 	// base, unless nil, is the root of a trie whose equal subtrees the result shares.
 	base *node
 
-	balanceBuffer []Balance
 	// spareBuffers has the memory of finished shards. Clearing new memory would be a large part of the serial work.
 	spareBuffers chan balanceleaf.Bucket
 }
@@ -54,45 +50,31 @@ func NewBuilder(denomCount int) *Builder {
 	return builder
 }
 
-// AddAccount adds an account whose amounts are listed by denom index. Missing amounts are zero.
-func (b *Builder) AddAccount(address protocol.Address, amounts []protocol.Amount) error {
-	if len(amounts) > b.denomCount {
-		return fmt.Errorf("account %x has %d amounts, but the ledger has %d denoms", slices.Clone(address[:]), len(amounts), b.denomCount)
+// AppendAccount appends the record of an account, whose amounts are listed by denom index, to records. An account
+// without a balance has no record.
+func AppendAccount(records []byte, address *protocol.Address, amounts []protocol.Amount) []byte {
+	balances := make([]Balance, 0, 8)
+	for index := range amounts {
+		balances = append(balances, Balance{DenomIndex: DenomIndex(index), Amount: amounts[index]})
 	}
-	b.balanceBuffer = b.balanceBuffer[:0]
-	for index, amount := range amounts {
-		b.balanceBuffer = append(b.balanceBuffer, Balance{DenomIndex: DenomIndex(index), Amount: amount})
-	}
-	if b.hasAccounts && address.Compare(b.lastAddress) <= 0 {
-		return fmt.Errorf("account %x is repeated or out of order after %x", slices.Clone(address[:]), b.lastAddress[:])
-	}
-	if address[0] != b.lastAddress[0] {
-		b.finishShard()
-	}
-	previousSize := len(b.records)
-	if b.records = balanceleaf.AppendRecord(b.records, &address, b.balanceBuffer); len(b.records) > previousSize {
-		b.accountCount++
-	}
-	b.lastAddress, b.hasAccounts = address, true
-	return nil
+	return balanceleaf.AppendRecord(records, address, balances)
 }
 
-// addUnverifiedRecords only assigns records to shards, which leaves the rest of their validation to the workers.
+// AddRecords adds the next accounts. It only assigns their records to shards, so Build reports most invalid ones.
 // The Builder must not be used after an error.
-func (b *Builder) addUnverifiedRecords(records balanceleaf.Bucket) error {
-	b.isUnverified = true
+func (b *Builder) AddRecords(records balanceleaf.Bucket) error {
 	for rest := records; len(rest) > 0; b.accountCount++ {
 		if !rest.StartsWithRecord() {
 			return rest.Validate()
 		}
-		if shardIndex := rest[0]; shardIndex != b.lastAddress[0] {
-			if shardIndex < b.lastAddress[0] {
+		if shardIndex := rest[0]; shardIndex != b.shardIndex {
+			if shardIndex < b.shardIndex {
 				return fmt.Errorf("address %x is out of order", balanceleaf.Record(rest).Address()[:])
 			}
 			b.records = append(b.records, records[:len(records)-len(rest)]...)
 			records = rest
 			b.finishShard()
-			b.lastAddress[0] = shardIndex
+			b.shardIndex = shardIndex
 		}
 		_, rest = rest.CutRecord()
 	}
@@ -101,13 +83,11 @@ func (b *Builder) addUnverifiedRecords(records balanceleaf.Bucket) error {
 }
 
 func (b *Builder) finishShard() {
-	records, accountCount, shardIndex, isUnverified := b.records, b.accountCount, b.lastAddress[0], b.isUnverified
+	records, accountCount, shardIndex := b.records, b.accountCount, b.shardIndex
 	b.workers.Go(func() error {
 		defer func() { b.spareBuffers <- records[:0] }()
-		if isUnverified {
-			if err := records.Validate(); err != nil {
-				return err
-			}
+		if err := records.Validate(); err != nil {
+			return err
 		}
 		b.subtrees[shardIndex] = buildHashedSubtree(records, accountCount, shardDepth)
 		shareSubtrees(&b.subtrees[shardIndex], findShard(b.base, shardIndex))
@@ -146,12 +126,7 @@ func shareSubtrees(built, base *node) {
 }
 
 // Build returns the State, whose totals are all zero. The Builder must not be used afterwards.
-func (b *Builder) Build() State {
-	state, _ := b.buildVerified() // Only addUnverifiedRecords can cause an error.
-	return state
-}
-
-func (b *Builder) buildVerified() (State, error) {
+func (b *Builder) Build() (State, error) {
 	b.finishShard()
 	if err := b.workers.Wait(); err != nil {
 		return State{}, err

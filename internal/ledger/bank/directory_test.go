@@ -17,7 +17,7 @@ func TestLookupsFollowLeavesAcrossDirectoryLevels(t *testing.T) {
 	for index := range keys {
 		keys[index].Address = protocol.Address{byte(random.IntN(2)), byte(random.IntN(256)) & 0x81, byte(index), byte(index >> 8)}
 	}
-	state := bank.NewBuilder(1).Build()
+	state, _ := bank.NewBuilder(1).Build()
 	expected := make([]protocol.Amount, len(keys))
 	actual := make([]protocol.Amount, len(keys))
 	for step := range 2 * len(keys) {

@@ -59,7 +59,7 @@ func deriveCombMember(index int) protocol.Address {
 
 // creditAccounts credits amount to the first accountCount addresses of derive, in blocks of blockSize.
 func creditAccounts(accountCount, blockSize int, derive func(int) protocol.Address, amount protocol.Amount) bank.State {
-	state := bank.NewBuilder(denomCount).Build()
+	state, _ := bank.NewBuilder(denomCount).Build()
 	for start := 0; start < accountCount; start += blockSize {
 		editor := state.Edit()
 		for index := start; index < min(start+blockSize, accountCount); index++ {

@@ -46,7 +46,7 @@ func (s State) ReadSharedSnapshot(reader io.Reader, denomCount int) (State, erro
 	if err := readBuckets(reader, buffer, builder); err != nil {
 		return State{}, fmt.Errorf("read balances: %w", err)
 	}
-	state, err := builder.buildVerified()
+	state, err := builder.Build()
 	if err != nil {
 		return State{}, fmt.Errorf("read balances: %w", err)
 	}
@@ -75,7 +75,7 @@ func readBuckets(reader io.Reader, buffer []byte, builder *Builder) error {
 		if err != nil || len(frame) == 0 {
 			return err
 		}
-		if err := builder.addUnverifiedRecords(frame); err != nil {
+		if err := builder.AddRecords(frame); err != nil {
 			return err
 		}
 	}

@@ -60,7 +60,7 @@ func FuzzReadSnapshot(f *testing.F) {
 
 func TestSnapshotWithInvalidRecordsIsRejected(t *testing.T) {
 	var empty bytes.Buffer
-	require.NoError(t, bank.NewBuilder(denomCount).Build().WriteSnapshot(&empty))
+	require.NoError(t, buildFundedState(t, 0, deriveAddress).WriteSnapshot(&empty))
 	encodeRecord := func(address protocol.Address) []byte {
 		return balanceleaf.AppendRecord(nil, &address, []bank.Balance{{Amount: protocol.NewAmount(1)}})
 	}

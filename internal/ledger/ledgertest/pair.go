@@ -122,11 +122,12 @@ func (l *Ledger) loadGenesis(pairGenesis *genesis.Genesis, addresses []protocol.
 	require.NoError(l.t, err)
 	l.Parameters = ledger.NewParameters(view)
 	balances := slices.Repeat([]protocol.Amount{protocol.NewAmount(InitialBalance)}, len(view.Host.Denoms))
-	state, err := ledger.NewGenesisState(l.Parameters, func(visit func(genesis.Account)) error {
-		for _, address := range addresses {
-			visit(genesis.Account{Address: address, Balances: balances})
+	state, err := ledger.NewGenesisState(l.Parameters, func(visit genesis.AccountVisitor) error {
+		accounts := make([]genesis.Account, len(addresses))
+		for index, address := range addresses {
+			accounts[index] = genesis.Account{Address: address, Balances: balances}
 		}
-		return nil
+		return visit(accounts)()
 	})
 	require.NoError(l.t, err)
 	l.blocks = []*FinalizedBlock{{Result: &ledger.Result{State: state}}}
