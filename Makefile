@@ -13,7 +13,7 @@ JOB_COUNT ?= 2
 
 .PHONY: build compile-tests demo dist generate clean \
 	test test-race test-race-parallel test-race-synctest test-ifma test-browser test-typescript test-alerts test-dist \
-	test-broken-builds test-broken-promisecheck test-broken-simulation test-known-bugs fuzz promise-check byzantine-load \
+	test-broken-builds test-broken-promisecheck test-broken-simulation test-known-bugs fuzz promise-check long-outage byzantine-load \
 	lint lint-go lint-proto lint-javascript lint-shell
 
 build:
@@ -91,6 +91,10 @@ test-known-bugs:
 # The long form of the promise check. Needs about 5 minutes on a large machine.
 promise-check: build
 	go run ./test/promisecheck
+
+# Simulates a halt of five hours. Needs one core for about an hour.
+long-outage:
+	go test -v -count 1 -timeout 3h ./test/simulation -run LongOutage -outage-duration 5h
 
 # Measures latency and memory with 2 of 7 validators Byzantine. Needs Linux, 30 GB of disk, and 25 minutes
 # on a large machine.

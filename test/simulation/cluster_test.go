@@ -96,7 +96,7 @@ func (c *cluster) addServers(count int, getName func(index int) string) (address
 }
 
 func (c *cluster) executePlan() {
-	ctx, cancel := context.WithTimeout(context.Background(), loadEnd+settlementTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), loadEnd+c.plan.extraDuration+settlementTimeout)
 	defer cancel()
 	for _, process := range c.devnet.Processes {
 		c.servers[process.Name].Process = process

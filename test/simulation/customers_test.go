@@ -26,6 +26,8 @@ const (
 	orderedWallet   customerKind = "ordered-channel-wallet"
 	// expiringWallet chooses a timeout that races with the delivery.
 	expiringWallet customerKind = "expiring-wallet"
+	// haltedSourceWallet submits during a halt of its source, which can outlast the default timeout.
+	haltedSourceWallet customerKind = "halted-source-wallet"
 	// duplicatingWallet also submits its transfer to every endpoint, before and after the execution.
 	duplicatingWallet customerKind = "duplicating-wallet"
 
@@ -33,9 +35,16 @@ const (
 	overlappingSender customerKind = "overlapping-sender"
 	// bulkSender receives its funds shortly before it submits, so its transfers fail in an old state. It does not wait.
 	bulkSender customerKind = "bulk-sender"
+	// steadySender sends at a constant rate. It does not wait.
+	steadySender customerKind = "steady-sender"
 	// sequencedSender fixes the order of its transfers with its account's sequence.
 	sequencedSender customerKind = "sequenced-sender"
 )
+
+func (k customerKind) mayExpire() bool { return k == expiringWallet || k == haltedSourceWallet }
+
+// hasManyTransfers reports whether the timeline omits the events of single transfers.
+func (k customerKind) hasManyTransfers() bool { return k == bulkSender || k == steadySender }
 
 // customer has its own host, account and SDK client.
 type customer struct {
@@ -132,6 +141,8 @@ func (c *cluster) runCustomer(ctx context.Context, planned customer) {
 		runSession = s.sendOverlappingRequests
 	case bulkSender:
 		runSession = s.sendInBulk
+	case steadySender:
+		runSession = s.sendSteadily
 	case sequencedSender:
 		runSession = s.sendInSequence
 	}
@@ -148,9 +159,13 @@ func (s *session) dialServer(ctx context.Context, network, address string) (net.
 
 func getNativeDenom(ledger *client.Ledger) string { return ledger.Config().Denoms[0].Name }
 
-// signTransfer pays an account that receives nothing else.
+// newTransfer returns an unsigned transfer to an account that receives nothing else.
+func (s *session) newTransfer() *transfer {
+	return &transfer{session: s, receiver: s.cluster.plan.deriveKey(fmt.Sprintf("%s/receiver/%d", s.name, len(s.transfers))).Address()}
+}
+
 func (s *session) signTransfer(ctx context.Context) (*transfer, error) {
-	created := &transfer{session: s, receiver: s.cluster.plan.deriveKey(fmt.Sprintf("%s/receiver/%d", s.name, len(s.transfers))).Address()}
+	created := s.newTransfer()
 	request := client.TransferRequest{PaymentRequest: client.PaymentRequest{
 		Receiver: protocol.FormatAddress(s.source.Counterparty().ID(), created.receiver),
 		Denom:    getNativeDenom(s.source), Amount: protocol.NewAmount(transferAmount),
@@ -192,7 +207,7 @@ func (s *session) runWallet(ctx context.Context) error {
 	status, err := s.source.SubmitAndWait(ctx, created.signed, client.WaitOptions{
 		Until: client.StateCredited, OnProgress: func(status *client.Status) { s.recordEvent("sees state %s", status.State) },
 	})
-	if s.kind == expiringWallet && protocol.GetRejectionCode(err) != "" {
+	if s.kind.mayExpire() && protocol.GetRejectionCode(err) != "" {
 		s.recordEvent("is rejected: %v", err)
 		return nil
 	}

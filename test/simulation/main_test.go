@@ -16,6 +16,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -38,6 +39,7 @@ func TestSeeds(t *testing.T) {
 	if testing.Short() {
 		t.Skip("compiles the standard library")
 	}
+	t.Parallel()
 	seeds, err := parseSeeds(*seedRanges)
 	require.NoError(t, err)
 	executable := getSimulationExecutable(t)
@@ -86,12 +88,14 @@ func buildExecutable(t *testing.T, defect ...string) string {
 }
 
 // runSeedProcess gives each seed an operating system process, because the goroutines of a killed virtual process never end.
-func runSeedProcess(t *testing.T, executable string, seed uint64) (report, logs []byte, err error) {
+func runSeedProcess(t *testing.T, executable string, seed uint64, variables ...string) (report, logs []byte, err error) {
 	var stderr bytes.Buffer
-	command := exec.CommandContext(t.Context(), executable, "-test.run=^TestSeeds$", "-test.timeout=20m")
+	timeout := 20*time.Minute + *outageDuration/2
+	command := exec.CommandContext(t.Context(), executable, "-test.run=^TestSeeds$", "-test.timeout="+timeout.String())
 	// One thread needs the least CPU time. GOGC keeps the virtual processes from tuning their shared garbage collector.
 	command.Env = append(command.Environ(), fmt.Sprintf("%s=%d", seedVariable, seed), "TMPDIR="+t.TempDir(),
 		"GOMAXPROCS=1", "GOGC="+cmp.Or(os.Getenv("GOGC"), "100"))
+	command.Env = append(command.Env, variables...)
 	command.Stderr = &stderr
 	report, err = command.Output()
 	require.NotNil(t, command.ProcessState, "%v", err)
@@ -100,8 +104,8 @@ func runSeedProcess(t *testing.T, executable string, seed uint64) (report, logs 
 }
 
 // checkSeed keeps the report and the logs of a seed that fails.
-func checkSeed(t *testing.T, executable string, seed uint64) {
-	report, logs, err := runSeedProcess(t, executable, seed)
+func checkSeed(t *testing.T, executable string, seed uint64, variables ...string) {
+	report, logs, err := runSeedProcess(t, executable, seed, variables...)
 	if err == nil {
 		return
 	}
@@ -119,7 +123,11 @@ func checkSeed(t *testing.T, executable string, seed uint64) {
 func simulateAndExit(t *testing.T, seed uint64) {
 	require.True(t, virtual.IsAvailable, "%s requires a binary from test/simulation/build", seedVariable)
 	synctest.Test(t, func(t *testing.T) {
-		c := newCluster(drawPlan(seed), t.TempDir())
+		drawn := drawPlan(seed)
+		if duration := os.Getenv(outageVariable); duration != "" {
+			drawn = drawOutagePlan(seed, mustSucceed(time.ParseDuration(duration)))
+		}
+		c := newCluster(drawn, t.TempDir())
 		c.operator.Run(c.executePlan)
 		if c.recorder.writeReport(os.Stdout, c.plan) > 0 {
 			os.Exit(1)

@@ -50,6 +50,8 @@ type plan struct {
 	accounts  []*account
 	// paymentDelay postpones the payers on an upgraded network, so that they begin before it accepts payment IDs and end after that.
 	paymentDelay time.Duration
+	// extraDuration postpones the end of the load beyond loadEnd.
+	extraDuration time.Duration
 }
 
 // setChange gives each validator of a ledger a new voting power, which is zero for one that leaves the set.

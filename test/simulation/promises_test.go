@@ -106,7 +106,7 @@ func (c *cluster) checkOutcome(recorded *transfer) {
 		c.recorder.reportSessionViolation(ruleSettlement, s, "has transfer %.8s in state %s, expected a final one", recorded.status.ID, state)
 	case s.outcome != "" && s.outcome != state && (!isCredited(s.outcome) || !isCredited(state)):
 		c.recorder.reportSessionViolation(ruleOneOutcome, s, "saw state %s, but the final state is %s", s.outcome, state)
-	case s.outcome != "" && s.kind != expiringWallet && !isCredited(state):
+	case s.outcome != "" && !s.kind.mayExpire() && !isCredited(state):
 		c.recorder.reportSessionViolation(ruleProgress, s, "ended in state %s, although no fault outlasts its validity or its timeout", state)
 	case recorded.status.Included.Height > 0 && len(recorded.admissions) == 0 && !c.plan.hasFault(s.submitOffset, s.endOffset, nil):
 		panic(fmt.Sprintf("validatorProbe missed the admission of transfer %s", recorded.status.ID))

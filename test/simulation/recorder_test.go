@@ -136,7 +136,7 @@ func (r *recorder) addTransfer(added *transfer) {
 	added.signingOffset = r.getOffset()
 	r.transfers[added.signed.ID().String()] = added
 	added.session.transfers = append(added.session.transfers, added)
-	if added.session.kind != bulkSender {
+	if !added.session.kind.hasManyTransfers() {
 		r.appendEvent(&added.session.events, "%s signs %.8s", added.session.name, added.signed.ID())
 	}
 }
@@ -155,7 +155,7 @@ func (r *recorder) recordSubmission(validatorName, callerName string, results []
 		} else {
 			submitted.admissions = append(submitted.admissions, admission{r.getOffset(), validatorName, callerName})
 		}
-		if index == 0 || submitted.session.kind != bulkSender {
+		if index == 0 || !submitted.session.kind.hasManyTransfers() {
 			r.appendEvent(&submitted.session.events, "%s receives %.8s from %s (%d of %d): %s",
 				validatorName, result.GetId(), callerName, index+1, len(results), verdict)
 		}

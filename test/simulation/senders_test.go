@@ -25,7 +25,11 @@ const (
 
 // prepareTransfers signs count transfers, and waits for s.submitOffset.
 func (s *session) prepareTransfers(ctx context.Context, count int) (signed []protocol.SignedTransaction, err error) {
-	for range count {
+	for index := range count {
+		if index > 0 && s.kind.hasManyTransfers() {
+			signed = append(signed, s.copyTransfer(signed[0]))
+			continue
+		}
 		created, err := s.signTransfer(ctx)
 		if err != nil {
 			return nil, err
@@ -34,6 +38,16 @@ func (s *session) prepareTransfers(ctx context.Context, count int) (signed []pro
 	}
 	s.cluster.sleepUntil(s.submitOffset)
 	return signed, nil
+}
+
+// copyTransfer signs original again for the next receiver, which needs no request.
+func (s *session) copyTransfer(original protocol.SignedTransaction) protocol.SignedTransaction {
+	created := s.newTransfer()
+	transaction := mustSucceed(protocol.DecodeTransaction(original))
+	transaction.Operation.(*protocol.Transfer).Receiver = created.receiver
+	created.signed = transaction.Sign(s.cluster.plan.deriveKey(s.name))
+	s.cluster.recorder.addTransfer(created)
+	return created.signed
 }
 
 func (s *session) submitTransfers(ctx context.Context, signed []protocol.SignedTransaction) error {

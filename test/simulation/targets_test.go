@@ -57,7 +57,7 @@ func getNextSlotOffset(ledgerIndex int, offset time.Duration) time.Duration {
 func (c *cluster) checkInclusion(recorded *transfer) {
 	s := recorded.session
 	includedHeight := recorded.status.Included.Height
-	if s.kind == expiringWallet && includedHeight == 0 {
+	if s.kind.mayExpire() && includedHeight == 0 {
 		return // It may have ceased to be executable.
 	}
 	for _, admitted := range recorded.admissions {
