@@ -128,6 +128,20 @@ func TestConsecutiveBatchesShareTheirCopy(t *testing.T) {
 	})
 }
 
+func TestBusyGatewaySendsFewerRequestsAndMissesNoSlot(t *testing.T) {
+	runWithNetwork(t, nil, func(t *testing.T, n *fakeNetwork) {
+		const interval, walletCount = 10 * time.Millisecond, 1000
+		time.Sleep(n.options.Schedule.BlockInterval - flushLead - (walletCount-1)*interval)
+		for accountIndex := range walletCount {
+			n.Submit(walletAddress, signSends(accountIndex, 1))
+			time.Sleep(interval)
+		}
+		n.commitBlock()
+		require.Len(t, n.executed, walletCount)
+		require.Less(t, len(n.requestSizes), 170, "batches of maxFlushDelay and their copies would be about 250")
+	})
+}
+
 func TestTransactionShortlyBeforeASlotIsFlushedInTime(t *testing.T) {
 	runWithNetwork(t, nil, func(t *testing.T, n *fakeNetwork) {
 		time.Sleep(n.options.Schedule.BlockInterval - flushLead)
