@@ -47,6 +47,8 @@ type LedgerConfig struct {
 	BlockInterval Duration `toml:"block_interval"`
 	// Endpoints are the base URLs of validators' APIs. They are optional if the network has gateways.
 	Endpoints []string `toml:"endpoints,multiline,omitempty"`
+	// Archives are the URLs of mirrors of the ledger's archive. They are optional and not trusted.
+	Archives []string `toml:"archives,multiline,omitempty"`
 	// Denoms lists the denoms of the genesis in the order of their indexes: native denoms, then vouchers.
 	// Ledger.GetParameters proves the current ones.
 	Denoms []Denom `toml:"denoms"`
@@ -158,7 +160,7 @@ func (c *LedgerConfig) validate(hasGateways bool) error {
 	byPublicKey := func(left, right protocol.Validator) int { return bytes.Compare(left.PublicKey[:], right.PublicKey[:]) }
 	sorted := slices.Clone(c.Validators)
 	slices.SortFunc(sorted, byPublicKey)
-	return cmp.Or(validateURLs("endpoints", c.Endpoints), sorted.Validate(), validateCheckpoint(c.Checkpoint))
+	return cmp.Or(validateURLs("endpoints", c.Endpoints), validateURLs("archives", c.Archives), sorted.Validate(), validateCheckpoint(c.Checkpoint))
 }
 
 func validateURLs(key string, urls []string) error {

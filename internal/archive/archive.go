@@ -19,6 +19,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 
 	"connectrpc.com/connect"
 
@@ -61,10 +62,16 @@ type Anchor struct {
 	Seal protocol.HistorySeal
 }
 
-// IsBeforeAccumulator reports whether height is from a time in which nodes could delete the last copy of a block.
-func (a *Anchor) IsBeforeAccumulator(height uint64) bool {
-	return a.Accumulator.LeafCount == 0 || height < a.Accumulator.FirstHeight
+// GetLastOldHeight returns the highest height before the accumulator. Until then nodes could delete the last copy of a block.
+func (a *Anchor) GetLastOldHeight() uint64 {
+	if a.Accumulator.LeafCount == 0 {
+		return math.MaxUint64
+	}
+	return a.Accumulator.FirstHeight - 1
 }
+
+// IsBeforeAccumulator reports whether height is at most GetLastOldHeight.
+func (a *Anchor) IsBeforeAccumulator(height uint64) bool { return height <= a.GetLastOldHeight() }
 
 // StateProver is the part of a LedgerService client that FetchAnchor needs.
 type StateProver interface {

@@ -53,8 +53,9 @@ type Reader struct {
 	links        *parentLinks
 
 	sealMutex sync.Mutex
-	// sealIndex is the last index with which a block verified.
-	sealIndex *layout.SealIndex
+	// sealIndex is the last index with which a block verified, under indexedSeal.
+	sealIndex   *layout.SealIndex
+	indexedSeal protocol.HistorySeal
 }
 
 // NewReader returns a Reader.

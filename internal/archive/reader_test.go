@@ -126,9 +126,9 @@ func TestScanReturnsEveryBlockOverHTTP(t *testing.T) {
 			h := buildHistory(archivetest.Options{ActivationHeight: activationHeight, TransfersPerBlock: 12}, testBlockCount)
 			server := httptest.NewServer(h.buildStore(t, allHeights))
 			defer server.Close()
-			h.requireScan(t, h.newReader(archive.NewSource(server.URL, server.Client())), allHeights)
+			h.requireScan(t, h.newReader(archive.NewHTTPSource(server.URL, server.Client())), allHeights)
 			for _, height := range []uint64{1, 128, 129, 148, 149, 150, testBlockCount - 1, testBlockCount} {
-				block, err := h.newReader(archive.NewSource(server.URL, server.Client())).ReadBlock(t.Context(), h.Anchor, height, nil)
+				block, err := h.newReader(archive.NewHTTPSource(server.URL, server.Client())).ReadBlock(t.Context(), h.Anchor, height, nil)
 				require.NoError(t, err)
 				require.Equal(t, h.blocks[height-1].Header.Hash(), block.Header.Hash())
 				require.Equal(t, activationHeight == 0 || height < activationHeight, block.Header.HasVotes(), "height %d", height)
@@ -278,7 +278,7 @@ func TestServerWithoutRangeRequestsIsNamed(t *testing.T) {
 		store.ServeHTTP(writer, request)
 	}))
 	defer server.Close()
-	_, err := h.scan(t, h.newReader(archive.NewSource(server.URL, server.Client())), allHeights)
+	_, err := h.scan(t, h.newReader(archive.NewHTTPSource(server.URL, server.Client())), allHeights)
 	require.ErrorIs(t, err, archive.ErrUnavailable)
 	require.ErrorContains(t, err, "ignores the Range header")
 }

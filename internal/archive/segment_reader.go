@@ -179,11 +179,14 @@ type FileError struct {
 	Err  error
 }
 
-func (e *FileError) Error() string {
+// Describe returns the problem without the name.
+func (e *FileError) Describe() string {
 	if _, isPartial := errors.AsType[missingError](e.Err); !isPartial && errors.Is(e.Err, fs.ErrNotExist) {
-		return e.Name + " is missing"
+		return "missing"
 	}
-	return e.Name + ": " + e.Err.Error()
+	return e.Err.Error()
 }
+
+func (e *FileError) Error() string { return e.Name + ": " + e.Describe() }
 
 func (e *FileError) Unwrap() error { return e.Err }

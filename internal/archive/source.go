@@ -11,6 +11,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+
+	"github.com/proofrelay/proofrelay/internal/endpoints/baseurl"
 )
 
 // EndpointPath is where a validator or gateway serves a ledger's archive, relative to the URL of its LedgerService.
@@ -25,12 +27,20 @@ type Source interface {
 	String() string
 }
 
-// NewSource returns the source at location: the HTTP or HTTPS URL, or the path, of the directory that has archive.json.
-func NewSource(location string, client Doer) Source {
-	if strings.HasPrefix(location, "http://") || strings.HasPrefix(location, "https://") {
-		return NewHTTPSource(location, client)
+// IsURL reports whether location is a URL, and not a path.
+func IsURL(location string) bool { return strings.Contains(location, "://") }
+
+// ParseSource returns the source at location: the URL or the path of the directory that has archive.json. Credentials in
+// a URL appear in no error.
+func ParseSource(location string, client *http.Client) (Source, error) {
+	if !IsURL(location) {
+		return NewDirectorySource(location), nil
 	}
-	return NewDirectorySource(location)
+	parsed, err := baseurl.Parse(location)
+	if err != nil {
+		return nil, err
+	}
+	return NewHTTPSource(parsed.Text, parsed.Authenticate(client)), nil
 }
 
 type directorySource string

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,6 +41,36 @@ func newSourceList(sources []Source) *sourceList {
 	}
 	return list
 }
+
+func (l *sourceList) listSources() (sources []Source) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, source := range l.sources {
+		sources = append(sources, *source)
+	}
+	return sources
+}
+
+// unavailableError is the ErrUnavailable of sourceList.try. It does not unwrap to its causes, which concern single sources.
+type unavailableError struct {
+	subject string
+	causes  []error
+}
+
+func (e *unavailableError) Error() string {
+	reasons := make([]string, len(e.causes))
+	for index, cause := range e.causes {
+		reasons[index] = cause.Error()
+	}
+	return fmt.Sprintf("%s %s: %s", ErrUnavailable, e.subject, cmp.Or(strings.Join(reasons, "; "), "none is configured"))
+}
+
+func (e *unavailableError) Unwrap() error { return ErrUnavailable }
+
+// requestError is a failure of Source.ReadRange, as opposed to invalid content.
+type requestError struct{ error }
+
+func (e requestError) Unwrap() error { return e.error }
 
 // finalError ends sourceList.try with err, because no other source can change it.
 type finalError struct{ err error }
@@ -84,9 +115,12 @@ func (s *timedSource) readPart(ctx context.Context, name string, offset, size in
 		s.wasSlow.Store(true)
 	}
 	if err != nil && errors.Is(context.Cause(ctx), errTimeout) {
-		return nil, fmt.Errorf("%w after %s", errTimeout, s.timeout)
+		err = fmt.Errorf("%w after %s", errTimeout, s.timeout)
 	}
-	return part, err
+	if err != nil {
+		return nil, requestError{err}
+	}
+	return part, nil
 }
 
 // try calls attempt with one source after another until it succeeds. subject names the data in ErrUnavailable.
@@ -98,7 +132,7 @@ func (l *sourceList) try(ctx context.Context, subject string, attempt func(*time
 		timeouts = timeouts[1:]
 	}
 	l.mutex.Unlock()
-	var reasons []string
+	unavailable := &unavailableError{subject: subject}
 	for passIndex, timeout := range timeouts {
 		var timedOut []*Source
 		for _, source := range candidates {
@@ -117,15 +151,12 @@ func (l *sourceList) try(ctx context.Context, subject string, attempt func(*time
 			case errors.Is(err, errTimeout) && timeout < longTimeout:
 				timedOut = append(timedOut, source)
 			default:
-				reasons = append(reasons, fmt.Sprintf("%s: %s", *source, err))
+				unavailable.causes = append(unavailable.causes, fmt.Errorf("%s: %w", *source, err))
 			}
 		}
 		candidates = timedOut
 	}
-	if len(reasons) == 0 {
-		reasons = []string{"none is configured"}
-	}
-	return fmt.Errorf("%w %s: %s", ErrUnavailable, subject, strings.Join(reasons, "; "))
+	return unavailable
 }
 
 func (l *sourceList) recordAttempt(source *Source, shouldDemote, isLinkSlow bool) {

@@ -107,18 +107,16 @@ func (r *Reader) locateLeaf(ctx context.Context, anchor *Anchor, leaf protocol.B
 		return located, fmt.Errorf("%w a path of height %d: it is before the accumulator, and governance has sealed no history", ErrUnavailable, leaf.Height)
 	}
 	r.sealMutex.Lock()
-	index := r.sealIndex
+	index, isCached := r.sealIndex, r.indexedSeal == anchor.Seal
 	r.sealMutex.Unlock()
-	if index != nil {
+	if isCached {
 		if located, err = r.locateSealedLeaf(ctx, anchor.Seal, index, leaf); err == nil {
 			return located, nil
 		}
 	}
 	// The seal does not bind an index's heights, so a leaf that fails may be the fault of the index.
-	err = r.proofSources.try(ctx, fmt.Sprintf("a seal of height %d", leaf.Height), func(source *timedSource) error {
-		index = new(layout.SealIndex)
-		err := readJSON(ctx, source, layout.FormatSealIndexName(anchor.Seal), index)
-		if err == nil {
+	err = r.proofSources.try(ctx, fmt.Sprintf("a seal of height %d", leaf.Height), func(source *timedSource) (err error) {
+		if index, err = readSealIndex(ctx, source, anchor.Seal); err == nil {
 			located, err = r.locateSealedLeaf(ctx, anchor.Seal, index, leaf)
 		}
 		return err
@@ -126,18 +124,15 @@ func (r *Reader) locateLeaf(ctx context.Context, anchor *Anchor, leaf protocol.B
 	if err == nil {
 		r.sealMutex.Lock()
 		defer r.sealMutex.Unlock()
-		r.sealIndex = index
+		r.sealIndex, r.indexedSeal = index, anchor.Seal
 	}
 	return located, err
 }
 
 func (r *Reader) locateSealedLeaf(ctx context.Context, seal protocol.HistorySeal, index *layout.SealIndex, leaf protocol.BlockLeaf) (located locatedLeaf, err error) {
 	located.tree = hashTree{layout.GetSealTree(seal), protocol.BlockAccumulator{LeafCount: seal.LeafCount, Peaks: index.Peaks}}
-	if len(index.Peaks) != bits.OnesCount64(seal.LeafCount) || located.tree.peaks.Root() != seal.Root {
-		return located, fmt.Errorf("the peaks do not have root %s", seal.Root)
-	}
 	var isSealed bool
-	if located.leafIndex, isSealed = index.FindLeafIndex(leaf.Height); !isSealed || located.leafIndex >= seal.LeafCount {
+	if located.leafIndex, isSealed = index.FindLeafIndex(leaf.Height); !isSealed {
 		return located, missingError("the seal omits the height")
 	}
 	located.groups, err = r.verifyLeaf(ctx, located.tree, located.leafIndex, leaf)

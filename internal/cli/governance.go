@@ -56,6 +56,9 @@ func (s governanceState) matchesOperation(ctx context.Context, ledger *client.Le
 		return s.ClientFrozen
 	case protocol.ActionUpgrade:
 		return s.ProtocolVersion >= operation.Version || s.scheduledUpgrade == scheduledUpgrade{operation.Version, operation.Height}
+	case protocol.ActionSealHistory:
+		anchor, err := ledger.GetArchiveAnchor(ctx)
+		return err == nil && anchor.Seal == operation.Seal
 	case protocol.ActionUpdateLimits:
 		return s.Parameters.Limits == operation.Limits
 	default:

@@ -80,6 +80,7 @@ func (a *application) newGovernanceProposeCommand() *cobra.Command {
 		a.newUpdateDenomCommand("resume", "End a denom's pause",
 			func(denom *proposedDenom, _ *pflag.FlagSet) { denom.Paused = false }),
 		a.newLimitsCommand(),
+		a.newSealCommand(),
 		a.newProposeCommand("freeze", "Freeze the ledger's light client of the other ledger", protocol.ActionFreezeClient,
 			func(context.Context, *client.Ledger, governanceState, *proposal) error { return nil }),
 	)

@@ -26,6 +26,7 @@ var actionKeys = map[protocol.GovernanceAction][]string{
 	protocol.ActionUpdateDenom:      {"denom"},
 	protocol.ActionUpdateLimits:     {"limits"},
 	protocol.ActionFreezeClient:     {},
+	protocol.ActionSealHistory:      {"seal"},
 }
 
 // proposal is the file that operators review and approve offline.
@@ -47,10 +48,16 @@ type proposal struct {
 	SupplyReceiver   string                 `json:"supply_receiver,omitempty" toml:"supply_receiver,omitempty"`
 	Denom            *proposedDenom         `json:"denom,omitempty"           toml:"denom,omitempty"`
 	Limits           *protocol.LedgerLimits `json:"limits,omitempty"          toml:"limits,omitempty"`
+	Seal             *proposedSeal          `json:"seal,omitempty"            toml:"seal,omitempty"`
 	Validators       protocol.ValidatorSet  `json:"validators,omitempty"      toml:"validators,omitempty"`
 
 	// operation is set by Validate. It has no approvals.
 	operation protocol.Governance
+}
+
+type proposedSeal struct {
+	LeafCount uint64        `json:"leaf_count" toml:"leaf_count" required:"true"`
+	Root      protocol.Hash `json:"root"       toml:"root"       required:"true"`
 }
 
 // proposedDenom replaces every parameter of a denom, so no key has a default.
@@ -100,6 +107,7 @@ func (p *proposal) Validate() error {
 		"supply":          p.Supply != nil,
 		"supply_receiver": p.SupplyReceiver != "",
 		"limits":          p.Limits != nil,
+		"seal":            p.Seal != nil,
 	} {
 		if isSet && !slices.Contains(actionKeys[action], key) {
 			return fmt.Errorf("key %q does not belong to action %q", key, action)
@@ -161,6 +169,9 @@ func (p *proposal) buildOperation(action protocol.GovernanceAction) (protocol.Go
 	if p.Limits != nil {
 		operation.Limits = *p.Limits
 	}
+	if p.Seal != nil {
+		operation.Seal = protocol.HistorySeal(*p.Seal)
+	}
 	var validatorsErr, denomErr, receiverErr error
 	if len(p.Validators) > 0 {
 		operation.Validators, validatorsErr = protocol.NewValidatorSet(p.Validators)
@@ -207,6 +218,8 @@ func (p *proposal) writeText(output io.Writer) {
 		}
 	case protocol.ActionUpdateLimits:
 		writeLimits(output, operation.Limits)
+	case protocol.ActionSealHistory:
+		fmt.Fprintf(output, "Vouch for %d blocks before protocol version 4, whose Merkle root is %s\n", operation.Seal.LeafCount, operation.Seal.Root)
 	case protocol.ActionFreezeClient:
 		fmt.Fprintln(output, "Accept no proof from the other ledger until the light client is recovered")
 	}

@@ -113,7 +113,7 @@ func (a *application) newRootCommand() *cobra.Command {
 		a.newStatusCommand(), a.newBalanceCommand(), a.newDepositsCommand(), a.newStatementCommand(), a.newChannelCommand(),
 	)
 	addHelpGroup(root, "Govern and verify:",
-		a.newGovernanceCommand(), a.newLightClientCommand(), a.newVerifyCommand(), a.newAuditCommand(),
+		a.newGovernanceCommand(), a.newLightClientCommand(), a.newVerifyCommand(), a.newAuditCommand(), a.newArchiveCommand(),
 	)
 	UseDecimalFlags(root)
 	refuseEmptyFlags(root)

@@ -54,6 +54,7 @@ type Record struct {
 }
 
 // EncodeRecord returns the record of a block. events must have their bodies. entriesHashes may be nil, and is then computed.
+// An event that does not decode is stored with a zero entries hash: refusing a finalized block would stop every validator at once.
 func EncodeRecord(height uint64, header []byte, events []protocol.EncodedEvent, entriesHashes []protocol.Hash) (Record, error) {
 	head := protocol.AppendBytes(protocol.AppendUvarint(nil, height), header)
 	head = protocol.AppendUvarint(head, uint64(len(events)))
@@ -70,9 +71,7 @@ func EncodeRecord(height uint64, header []byte, events []protocol.EncodedEvent, 
 		var entriesHash protocol.Hash
 		if entriesHashes != nil {
 			entriesHash = entriesHashes[index]
-		} else if event, err := protocol.DecodeEvent(info.Kind, body); err != nil {
-			return Record{}, fmt.Errorf("event %d of height %d: %w", index, height, err)
-		} else {
+		} else if event, err := protocol.DecodeEvent(info.Kind, body); err == nil {
 			entriesHash = protocol.HashEventEntries(event)
 		}
 		head = append(append(append(head, byte(info.Kind)), info.BodyHash[:]...), entriesHash[:]...)

@@ -1,0 +1,275 @@
+package archivestore_test
+
+import (
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/internal/archive"
+	"github.com/proofrelay/proofrelay/internal/archive/archivestore"
+	"github.com/proofrelay/proofrelay/internal/archive/archivetest"
+	"github.com/proofrelay/proofrelay/internal/archive/layout"
+	"github.com/proofrelay/proofrelay/internal/eventlog"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+const blockCount = layout.SegmentBlocks + 3
+
+var (
+	chain       = archivetest.NewChain(archivetest.Options{ActivationHeight: 1, TransfersPerBlock: 1})
+	blocks      = chain.AppendBlocks(blockCount)
+	allHeights  = eventlog.HeightRange{First: 1, Last: blockCount}
+	segmentName = layout.Blocks.FormatSegmentName(1, layout.SealedSuffix)
+)
+
+func openStore(t *testing.T, filesystem vfs.FS) *archivestore.Store {
+	t.Helper()
+	store, err := archivestore.Open(filesystem, "archive", chain.Identity)
+	require.NoError(t, err)
+	require.NoError(t, store.SetFirstHeight(1))
+	return store
+}
+
+func appendBlocks(t *testing.T, store *archivestore.Store, blocks []*archive.Block) *archivestore.Store {
+	t.Helper()
+	for _, block := range blocks {
+		require.NoError(t, store.Append(block))
+	}
+	return store
+}
+
+func readFile(t *testing.T, store *archivestore.Store, name string) []byte {
+	t.Helper()
+	content, err := store.ReadRange(t.Context(), name, 0, 1<<30)
+	require.NoError(t, err)
+	return content
+}
+
+func writeFile(t *testing.T, filesystem vfs.FS, name string, content []byte) {
+	file, err := filesystem.Create("archive/"+name, vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = file.Write(content)
+	require.NoError(t, err)
+	require.NoError(t, file.Close())
+}
+
+// requireComplete checks that store has every block, in the same bytes as reference.
+func requireComplete(t *testing.T, store, reference *archivestore.Store) {
+	t.Helper()
+	require.Equal(t, eventlog.Ranges{allHeights}, store.GetSignedRanges())
+	leafName, _ := layout.AccumulatorTree.LocateNode(0, 0)
+	parentName, _ := layout.AccumulatorTree.LocateNode(layout.LevelStride, 0)
+	for _, name := range []string{segmentName, layout.Commits.FormatSegmentName(1, layout.SealedSuffix), leafName, parentName} {
+		require.True(t, slices.Equal(readFile(t, reference, name), readFile(t, store, name)), "%s differs", name)
+	}
+}
+
+func newReader(sources ...archive.Source) *archive.Reader {
+	return archive.NewReader(archive.ReaderOptions{Identity: chain.Identity, Sources: sources, CheckCommit: chain.CheckCommit})
+}
+
+func TestSealedSegmentDependsOnNeitherOrderNorVotes(t *testing.T) {
+	reference := appendBlocks(t, openStore(t, vfs.NewMem()), blocks)
+	store := openStore(t, vfs.NewMem())
+	for _, index := range rand.New(rand.NewPCG(1, 2)).Perm(blockCount) {
+		require.NoError(t, store.Append(&archive.Block{Header: blocks[index].Header.RemoveVotes(), Events: blocks[index].Events}))
+	}
+	require.Empty(t, store.GetSignedRanges())
+	requireComplete(t, appendBlocks(t, store, blocks), reference)
+	header, err := store.GetSignedHeader(7)
+	require.NoError(t, err)
+	require.Equal(t, blocks[6].Header.Encode(), header)
+}
+
+// listAppendOrders returns the blocks in order, which seals by a rename, and with a late one, which seals by a copy.
+func listAppendOrders() map[string][]*archive.Block {
+	const last = layout.SegmentBlocks - 1
+	return map[string][]*archive.Block{"in order": blocks, "late block": slices.Concat(blocks[:last-1], blocks[last:], blocks[last-1:last])}
+}
+
+// preparedBlockCount leaves the completion of the first segment to the part of a test that has faults.
+const preparedBlockCount = layout.SegmentBlocks - 3
+
+func TestPowerLossWhileSealingKeepsEverySyncedBlock(t *testing.T) {
+	reference := appendBlocks(t, openStore(t, vfs.NewMem()), blocks)
+	for name, ordered := range listAppendOrders() {
+		t.Run(name, func(t *testing.T) {
+			memory := vfs.NewCrashableMem()
+			random := rand.New(rand.NewPCG(1, 2))
+			var synced eventlog.Ranges
+			imageCount := 0
+			injector := &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				for percent := 0; percent <= 100 && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite; percent += 50 {
+					imageCount++
+					recovered := openStore(t, memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random}))
+					require.Equal(t, synced, synced.Overlap(recovered.GetSignedRanges()))
+					for _, height := range []uint64{1, blockCount} {
+						damaged, err := recovered.CheckSegment(t.Context(), height)
+						require.NoError(t, err)
+						require.Empty(t, damaged)
+					}
+					requireComplete(t, appendBlocks(t, recovered, ordered[preparedBlockCount:]), reference)
+				}
+				return nil
+			})}
+			store := appendBlocks(t, openStore(t, errorfs.Wrap(memory, injector)), ordered[:preparedBlockCount])
+			for index, block := range ordered[preparedBlockCount:] {
+				if index%4 == 0 {
+					require.NoError(t, store.Sync())
+					synced = store.GetSignedRanges()
+					injector.On()
+				}
+				require.NoError(t, store.Append(block))
+			}
+			require.Greater(t, imageCount, 100)
+		})
+	}
+}
+
+func TestAppendSucceedsOnceAFullDiskHasSpaceAgain(t *testing.T) {
+	reference := appendBlocks(t, openStore(t, vfs.NewMem()), blocks)
+	for name, ordered := range listAppendOrders() {
+		t.Run(name, func(t *testing.T) {
+			prepared := vfs.NewCrashableMem()
+			require.NoError(t, appendBlocks(t, openStore(t, prepared), ordered[:preparedBlockCount]).Close())
+			for failureIndex := int64(1); ; failureIndex++ {
+				var writeCount atomic.Int64
+				isSyncFailure := false
+				injector := &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(operation errorfs.Op) error {
+					if operation.Kind.ReadOrWrite() != errorfs.OpIsWrite || writeCount.Add(1) != failureIndex {
+						return nil
+					}
+					isSyncFailure = slices.Contains([]errorfs.OpKind{errorfs.OpFileSync, errorfs.OpFileSyncData, errorfs.OpFileClose}, operation.Kind)
+					return syscall.ENOSPC
+				})}
+				memory := prepared.CrashClone(vfs.CrashCloneCfg{})
+				store := openStore(t, errorfs.Wrap(memory, injector))
+				injector.On()
+				for _, block := range ordered[preparedBlockCount:] {
+					if err := store.Append(block); err != nil {
+						require.ErrorIs(t, err, syscall.ENOSPC)
+						if isSyncFailure {
+							require.ErrorIs(t, store.Sync(), syscall.ENOSPC, "a failed fsync must not be repeated")
+							store = openStore(t, memory.CrashClone(vfs.CrashCloneCfg{}))
+						}
+						appendBlocks(t, store, ordered[preparedBlockCount:])
+					}
+				}
+				requireComplete(t, store, reference)
+				if writeCount.Load() < failureIndex {
+					require.Greater(t, failureIndex, int64(30))
+					return
+				}
+			}
+		})
+	}
+}
+
+func TestDamageBecomesAGapThatFillCloses(t *testing.T) {
+	reference := appendBlocks(t, openStore(t, vfs.NewMem()), blocks)
+	leafName, _ := layout.AccumulatorTree.LocateNode(0, 0)
+	for _, name := range []string{segmentName, layout.Commits.FormatSegmentName(1, layout.SealedSuffix), leafName} {
+		intact := readFile(t, reference, name)
+		overwritten := slices.Clone(intact)
+		overwritten[len(intact)/2] ^= 1
+		for kind, content := range map[string][]byte{"emptied": {}, "truncated": intact[:len(intact)/2], "overwritten": overwritten} {
+			t.Run(name+"/"+kind, func(t *testing.T) {
+				memory := vfs.NewMem()
+				require.NoError(t, appendBlocks(t, openStore(t, memory), blocks).Close())
+				writeFile(t, memory, name, content)
+				store := openStore(t, memory)
+				var damaged eventlog.Ranges
+				for _, height := range []uint64{1, blockCount} {
+					removed, err := store.CheckSegment(t.Context(), height)
+					require.NoError(t, err)
+					damaged = damaged.Merge(removed)
+				}
+				require.Equal(t, name == leafName, len(damaged) == 0)
+				require.Equal(t, damaged, store.GetSignedRanges().Complement(allHeights))
+				require.NoError(t, store.Fill(t.Context(), newReader(reference), chain.Anchor, allHeights))
+				requireComplete(t, openStore(t, memory), reference)
+			})
+		}
+	}
+}
+
+func TestScrubFindsDamageThatNobodyReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory := vfs.NewMem()
+		store := appendBlocks(t, openStore(t, memory), blocks)
+		content := readFile(t, store, segmentName)
+		content[len(content)-1] ^= 1
+		writeFile(t, memory, segmentName, content)
+		reports := make(chan eventlog.Ranges, 1)
+		go func() { _ = store.RunScrub(t.Context(), func(damaged eventlog.Ranges) { reports <- damaged }) }()
+		require.Equal(t, eventlog.Ranges{{First: layout.SegmentBlocks, Last: layout.SegmentBlocks}}, <-reports)
+	})
+}
+
+func TestFillTakesWhatEachSourceHasDespiteAFalseClaim(t *testing.T) {
+	memory := vfs.NewMem()
+	lying := appendBlocks(t, openStore(t, memory), blocks)
+	writeFile(t, memory, segmentName, nil)
+	honest := appendBlocks(t, openStore(t, vfs.NewMem()), blocks[69:])
+	store := openStore(t, vfs.NewMem())
+	require.ErrorIs(t, store.Fill(t.Context(), newReader(lying, honest), chain.Anchor, allHeights), archive.ErrUnavailable)
+	require.Equal(t, eventlog.Ranges{{First: 70, Last: blockCount}}, store.GetSignedRanges())
+}
+
+func TestDroppedSegmentsLeaveTheirHashes(t *testing.T) {
+	store := appendBlocks(t, openStore(t, vfs.NewMem()), blocks)
+	require.NoError(t, store.DropBelow(layout.SegmentBlocks))
+	require.Equal(t, eventlog.Ranges{allHeights}, store.GetRanges())
+	require.NoError(t, store.DropBelow(blockCount))
+	require.Equal(t, eventlog.Ranges{{First: layout.SegmentBlocks + 1, Last: blockCount}}, store.GetRanges())
+	_, err := newReader(store).ProveBlock(t.Context(), chain.Anchor, protocol.BlockLeaf{Height: 5, BlockHash: blocks[4].Header.Hash()})
+	require.NoError(t, err)
+}
+
+func TestArchiveOfAnotherLedgerOrFormatIsRefused(t *testing.T) {
+	memory := vfs.NewMem()
+	manifest := string(readFile(t, openStore(t, memory), layout.ManifestName))
+	_, err := archivestore.Open(memory, "archive", protocol.LedgerIdentity{LedgerID: "osprey"})
+	require.ErrorContains(t, err, `holds ledger "kestrel"`)
+	writeFile(t, memory, layout.ManifestName, []byte(strings.Replace(manifest, `"format_version":1`, `"format_version":2`, 1)))
+	_, err = archivestore.Open(memory, "archive", chain.Identity)
+	require.ErrorContains(t, err, "format_version is 2, expected 1")
+}
+
+func TestHandlerServesOnlyTheFilesOfTheArchive(t *testing.T) {
+	memory := vfs.NewMem()
+	store := appendBlocks(t, openStore(t, memory), blocks)
+	writeFile(t, memory, "secret", []byte("key"))
+	for _, test := range []struct {
+		method, path, byteRange string
+		expectedStatus          int
+	}{
+		{http.MethodGet, segmentName, "bytes=0-3", http.StatusPartialContent},
+		{http.MethodGet, segmentName, "bytes=0-1,3-4", http.StatusRequestedRangeNotSatisfiable},
+		{http.MethodPut, segmentName, "", http.StatusMethodNotAllowed},
+		{http.MethodGet, "secret", "", http.StatusNotFound},
+		{http.MethodGet, "segments/../secret", "", http.StatusNotFound},
+		{http.MethodGet, "segments/", "", http.StatusNotFound},
+		{http.MethodGet, "segments/000000/000000000002.partial", "", http.StatusNotFound},
+	} {
+		request := httptest.NewRequest(test.method, "/"+test.path, nil)
+		request.Header.Set("Range", test.byteRange)
+		response := httptest.NewRecorder()
+		store.ServeHTTP(response, request)
+		require.Equal(t, test.expectedStatus, response.Code, test.path)
+		if body, _ := io.ReadAll(response.Body); response.Code == http.StatusPartialContent {
+			require.Equal(t, "PRA1", string(body))
+		}
+	}
+}

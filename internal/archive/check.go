@@ -1,0 +1,163 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+
+	"github.com/proofrelay/proofrelay/internal/archive/layout"
+	"github.com/proofrelay/proofrelay/internal/eventlog"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// Check verifies every file of one copy of an archive.
+type Check struct {
+	// Options.Sources supply the hashes and headers that Subject lacks because it is older than Anchor.
+	Options ReaderOptions
+	Subject Source
+	Anchor  *Anchor
+	// Heights are those that Subject must have. If Last is 0, they end with the last height that it claims.
+	Heights eventlog.HeightRange
+	// ReportProgress, if set, is called after each block with the number of heights that are done, and the total.
+	ReportProgress func(doneCount, totalCount uint64)
+}
+
+// CheckReport is the result of a Check.
+type CheckReport struct {
+	Heights    eventlog.HeightRange
+	BlockCount uint64
+	// OldGaps are the heights before the accumulator that the copy does not claim to have. Earlier releases pruned history,
+	// so no copy of them may exist.
+	OldGaps eventlog.Ranges
+	// Faults has one entry for each missing or damaged file.
+	Faults []*FileError
+}
+
+func (r *CheckReport) addFault(fault *FileError) {
+	if len(r.Faults) == 0 || r.Faults[len(r.Faults)-1].Name != fault.Name {
+		r.Faults = append(r.Faults, fault)
+	}
+}
+
+// Run returns an error only if it cannot tell what is wrong with a file, as when Subject does not answer.
+func (c Check) Run(ctx context.Context) (*CheckReport, error) {
+	report := &CheckReport{Heights: eventlog.HeightRange{First: max(c.Heights.First, 1), Last: c.Heights.Last}}
+	everything := layout.Heights{{First: 1, Last: c.Anchor.Header.Height()}}
+	manifest, err := ReadManifest(ctx, c.Subject, c.Options.Identity)
+	if fault := FindFault(err); fault != nil && c.Heights.Last == 0 {
+		report.Heights.Last = report.Heights.First - 1 // Nothing says where the copy ends.
+		report.addFault(fault)
+		return report, nil
+	} else if fault != nil {
+		report.addFault(fault)
+		manifest = &layout.Manifest{Blocks: everything}
+	} else if err != nil {
+		return nil, err
+	}
+	claimed := eventlog.Ranges(manifest.Blocks)
+	if c.Heights.Last == 0 && len(claimed) > 0 {
+		report.Heights.Last = min(claimed[len(claimed)-1].Last, c.Anchor.Header.Height())
+	}
+	oldHeights := eventlog.HeightRange{First: report.Heights.First, Last: min(report.Heights.Last, c.Anchor.GetLastOldHeight())}
+	report.OldGaps = claimed.Complement(oldHeights)
+	options := c.Options
+	options.Sources, options.ProofSources = []Source{c.Subject}, append([]Source{c.Subject}, c.Options.Sources...)
+	reader := NewReader(options)
+	for _, sealed := range reader.ListSealedHeights(ctx, c.Anchor.Seal) {
+		report.OldGaps = report.OldGaps.Overlap(sealed.Complement(oldHeights)) // A sealed block exists.
+	}
+	expected := report.OldGaps.Complement(report.Heights)
+	commits := eventlog.Ranges(manifest.Commits).Intersect(report.Heights)
+	var doneCount uint64
+	advance := func(heightCount uint64) {
+		if doneCount += heightCount; c.ReportProgress != nil {
+			c.ReportProgress(doneCount, expected.Count()+commits.Count())
+		}
+	}
+	blockQuery := query{anchor: c.Anchor, series: layout.Blocks, kinds: protocol.ListEventKinds()}
+	if report.BlockCount, err = reader.checkSeries(ctx, blockQuery, expected, report, advance); err != nil {
+		return nil, err
+	}
+	if _, err = reader.checkSeries(ctx, query{anchor: c.Anchor, series: layout.Commits}, commits, report, advance); err != nil {
+		return nil, err
+	}
+	return report, reader.checkHashes(ctx, c.Subject, c.Anchor, report)
+}
+
+// FindFault returns the file that err blames, or nil if the source did not answer or the proof was unavailable.
+func FindFault(err error) *FileError {
+	if unavailable, isUnavailable := errors.AsType[*unavailableError](err); isUnavailable && len(unavailable.causes) > 0 {
+		err = unavailable.causes[0]
+	}
+	fault, _ := errors.AsType[*FileError](err)
+	if _, hasFailed := errors.AsType[requestError](err); hasFailed && !errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return fault
+}
+
+// checkSeries scans ranges. After a fault it continues with the next segment.
+func (r *Reader) checkSeries(ctx context.Context, query query, ranges eventlog.Ranges, report *CheckReport, advance func(uint64)) (blockCount uint64, err error) {
+	for _, heights := range ranges {
+		for !heights.IsEmpty() {
+			err := r.scan(ctx, query, heights, func(*Block) error {
+				blockCount++
+				heights.First++
+				advance(1)
+				return nil
+			})
+			if err == nil {
+				break
+			}
+			fault := FindFault(err)
+			if fault == nil || fault.Name != query.series.FormatSegmentName(heights.First, layout.SealedSuffix) &&
+				fault.Name != query.series.FormatSegmentName(heights.First, layout.PartialSuffix) {
+				return blockCount, err
+			}
+			report.addFault(fault)
+			next := min(layout.GetSegmentHeights(heights.First).Last, heights.Last) + 1
+			advance(next - heights.First)
+			heights.First = next
+		}
+	}
+	return blockCount, nil
+}
+
+// checkHashes compares the accumulator's nodes in subject with the verified ones, where all their leaves are in report.Heights.
+func (r *Reader) checkHashes(ctx context.Context, subject Source, anchor *Anchor, report *CheckReport) error {
+	tree, firstHeight := getAccumulatorTree(anchor), anchor.Accumulator.FirstHeight
+	if tree.peaks.LeafCount == 0 || report.Heights.Last < firstHeight {
+		return nil
+	}
+	firstLeaf, endLeaf := max(report.Heights.First, firstHeight)-firstHeight, min(report.Heights.Last-firstHeight+1, tree.peaks.LeafCount)
+	source := &timedSource{source: subject, timeout: longTimeout}
+	faultyNames := map[string]bool{}
+	// nextNodes[i] is the first node of stored level i that is not compared yet.
+	var nextNodes [64/layout.LevelStride + 1]uint64
+	for leafIndex := firstLeaf; leafIndex < endLeaf; leafIndex = nextNodes[0] {
+		groups, err := r.readGroups(ctx, tree, leafIndex)
+		if err != nil {
+			return err
+		}
+		for index, group := range groups {
+			level := index * layout.LevelStride
+			groupStart := leafIndex >> level &^ uint64(len(group)-1)
+			start := max(groupStart, nextNodes[index], (firstLeaf+1<<level-1)>>level)
+			nextNodes[index] = groupStart + uint64(len(group))
+			end := min(nextNodes[index], endLeaf>>level)
+			name, offset := tree.directory.LocateNode(level, start)
+			if start >= end || faultyNames[name] {
+				continue
+			}
+			expected := group[start-groupStart : end-groupStart]
+			_, err := readGroup(ctx, source, name, offset, len(expected), protocol.ComputeMerkleRoot(expected))
+			if fault := FindFault(err); fault != nil {
+				faultyNames[name] = true
+				report.addFault(fault)
+			} else if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

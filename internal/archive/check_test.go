@@ -1,0 +1,117 @@
+package archive_test
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/internal/archive"
+	"github.com/proofrelay/proofrelay/internal/archive/archivetest"
+	"github.com/proofrelay/proofrelay/internal/archive/layout"
+	"github.com/proofrelay/proofrelay/internal/eventlog"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+func (h history) newCheck(subject archive.Source, others ...archive.Source) archive.Check {
+	return archive.Check{Options: archive.ReaderOptions{Identity: h.Identity, Sources: others, CheckCommit: h.CheckCommit}, Subject: subject, Anchor: h.Anchor}
+}
+
+func listFaults(t *testing.T, check archive.Check) (names []string) {
+	report, err := check.Run(t.Context())
+	require.NoError(t, err)
+	for _, fault := range report.Faults {
+		names = append(names, fault.Name)
+	}
+	return names
+}
+
+func TestCheckNamesEachFaultyFileOnce(t *testing.T) {
+	h := buildHistory(archivetest.Options{ActivationHeight: 20, TransfersPerBlock: 1}, testBlockCount)
+	honest := h.buildStore(t, allHeights)
+	require.Empty(t, listFaults(t, h.newCheck(honest)))
+
+	leafName, _ := layout.AccumulatorTree.LocateNode(0, 0)
+	parentName, _ := layout.AccumulatorTree.LocateNode(layout.LevelStride, 0)
+	missingName := layout.Blocks.FormatSegmentName(1, layout.SealedSuffix)
+	changedNames := []string{
+		secondSegmentName, layout.Blocks.FormatSegmentName(testBlockCount, layout.PartialSuffix),
+		layout.Commits.FormatSegmentName(200, layout.SealedSuffix), leafName, parentName,
+	}
+	mirror := replaceFile(honest, missingName, nil)
+	for _, name := range changedNames {
+		content := readFile(t, honest, name)
+		content[len(content)*3/4] ^= 1
+		mirror = replaceFile(mirror, name, content)
+	}
+	require.ElementsMatch(t, append(changedNames, missingName), listFaults(t, h.newCheck(mirror, honest)))
+	require.Equal(t, []string{layout.ManifestName}, listFaults(t, h.newCheck(replaceFile(honest, layout.ManifestName, nil))))
+}
+
+func TestCheckAcceptsAStaleCopyUpToItsEnd(t *testing.T) {
+	h := buildHistory(archivetest.Options{ActivationHeight: 1}, testBlockCount)
+	check := h.newCheck(h.buildStore(t, eventlog.HeightRange{First: 1, Last: 200}), h.buildStore(t, allHeights))
+	report, err := check.Run(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, &archive.CheckReport{Heights: eventlog.HeightRange{First: 1, Last: 200}, BlockCount: 200}, report)
+	check.Heights.Last = 201
+	require.Contains(t, listFaults(t, check), layout.Blocks.FormatSegmentName(201, layout.PartialSuffix))
+}
+
+func TestCheckBlamesNoFileForAnOutage(t *testing.T) {
+	h := buildHistory(archivetest.Options{ActivationHeight: 1}, testBlockCount)
+	honest := h.buildStore(t, allHeights)
+	_, err := h.newCheck(sourceFunc(func(ctx context.Context, name string, offset, size int64) ([]byte, error) {
+		if name == secondSegmentName {
+			return nil, errors.New("connection reset")
+		}
+		return honest.ReadRange(ctx, name, offset, size)
+	})).Run(t.Context())
+	require.ErrorIs(t, err, archive.ErrUnavailable)
+}
+
+func TestSealVerifiesBlocksBelowAGapWithoutTheirValidators(t *testing.T) {
+	options := archivetest.Options{ActivationHeight: 250}
+	h := buildHistory(options, testBlockCount)
+	sealed := eventlog.Ranges{{First: 3, Last: 50}, {First: 61, Last: 248}}
+	var builder archive.SealBuilder
+	var leafHashes []protocol.Hash
+	for _, block := range h.blocks {
+		if leaf := (protocol.BlockLeaf{Height: block.Header.Height(), BlockHash: block.Header.Hash()}); sealed.Contains(leaf.Height) {
+			builder.AddLeaf(leaf)
+			leafHashes = append(leafHashes, leaf.Hash())
+		}
+	}
+	h.Anchor.Seal = builder.GetSeal()
+	require.Equal(t, protocol.HistorySeal{LeafCount: sealed.Count(), Root: protocol.ComputeMerkleRoot(leafHashes)}, h.Anchor.Seal)
+
+	stored := sealed.Union(eventlog.HeightRange{First: 249, Last: testBlockCount})
+	store := h.buildStore(t, stored...)
+	require.NoError(t, store.StoreSeal(t.Context(), h.newReader(), h.Anchor))
+	// A node with more blocks learns the sealed heights from another, and one with fewer cannot compute the tree.
+	larger := h.buildStore(t, allHeights)
+	require.ErrorIs(t, larger.StoreSeal(t.Context(), h.newReader(), h.Anchor), archive.ErrUnavailable)
+	require.NoError(t, larger.StoreSeal(t.Context(), h.newReader(store), h.Anchor))
+	require.ErrorIs(t, h.buildStore(t, stored[1:]...).StoreSeal(t.Context(), h.newReader(store), h.Anchor), archive.ErrUnavailable)
+
+	options.Seed = 1
+	fork := buildHistory(options, testBlockCount).buildStore(t, allHeights)
+	indexName := layout.FormatSealIndexName(h.Anchor.Seal)
+	shiftedIndex := replaceFile(store, indexName, slices.Concat([]byte(`{"blocks":[[2,49]`), readFile(t, store, indexName)[len(`{"blocks":[[3,50]`):]))
+	h.requireScan(t, h.newReader(fork, shiftedIndex, store), sealed[0])
+	for _, height := range []uint64{3, 50, 61, 248} {
+		leaf := protocol.BlockLeaf{Height: height, BlockHash: h.blocks[height-1].Header.Hash()}
+		path, err := h.newReader(larger).ProveBlock(t.Context(), h.Anchor, leaf)
+		require.NoError(t, err)
+		require.NoError(t, h.Anchor.Accumulator.VerifySealedBlock(h.Anchor.Seal, leaf, path))
+	}
+
+	report, err := h.newCheck(store).Run(t.Context())
+	require.NoError(t, err)
+	require.Empty(t, report.Faults)
+	require.Equal(t, stored.Complement(allHeights), report.OldGaps)
+	lacking := h.buildStore(t, stored[1:]...)
+	require.Equal(t, []string{layout.Blocks.FormatSegmentName(1, layout.PartialSuffix)}, listFaults(t, h.newCheck(lacking, store)))
+}
