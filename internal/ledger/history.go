@@ -15,6 +15,14 @@ func (s *State) WithBlockHash(blockHash protocol.Hash) *State {
 	return &finalized
 }
 
+// GetAccumulatorFirstHeight returns BlockAccumulator.FirstHeight, or 0 before version 4.
+func (s *State) GetAccumulatorFirstHeight() uint64 {
+	if s.active.Version < protocol.Version4 {
+		return 0
+	}
+	return s.getBlockAccumulator().FirstHeight
+}
+
 // getBlockAccumulator requires that version 4 is active.
 func (s *State) getBlockAccumulator() protocol.BlockAccumulator {
 	encoded := s.channels.GetEntry(protocol.BuildBlockAccumulatorKey())

@@ -51,7 +51,7 @@ func TestLostLedgerFilesAreReplacedOrTheNamedStepWorks(t *testing.T) {
 	startNodes(c.nodes...)
 	require.Eventually(t, func() bool { return node.getMetric("proofrelay_store_earliest_height") > 1 }, waitTimeout, pollInterval)
 	directory := filepath.Join(node.config.DataDirectory, "ledger")
-	for _, lost := range []string{"bodies", "events", "index", "checkpoints", "database"} {
+	for _, lost := range []string{"bodies", "archive", "index", "checkpoints", "database"} {
 		stopNodes(node)
 		node.config.HistoryRetention.Duration = 0
 		require.NoError(t, os.RemoveAll(filepath.Join(directory, lost)))

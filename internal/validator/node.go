@@ -70,7 +70,7 @@ type node struct {
 
 func (n *node) openComponents() error {
 	steps := []func() error{
-		n.loadIdentity, n.openStore, n.openLease, n.openChain, n.openSigner, n.openMesh, n.openLedger, n.openAPI, n.openMetrics,
+		n.loadIdentity, n.openStore, n.openLease, n.openChain, n.openSigner, n.openMesh, n.openLedger, n.openArchives, n.openAPI, n.openMetrics,
 	}
 	for _, openComponent := range steps {
 		if err := openComponent(); err != nil {

@@ -3,10 +3,12 @@ package validator
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/proofrelay/proofrelay/internal/archive"
 	"github.com/proofrelay/proofrelay/internal/fileio/durablefile"
 	"github.com/proofrelay/proofrelay/internal/validator/catchup"
 	"github.com/proofrelay/proofrelay/internal/validator/consensus"
@@ -32,14 +34,16 @@ func (n *node) openStore() (err error) {
 	}
 	n.logger.Info("opening data directory", "data_directory", n.config.DataDirectory)
 	if n.config.HistoryRetention.Duration != n.config.GetRetention() {
-		n.logger.Warn("history_retention has no effect without allow_history_loss = true, so all history is kept and the "+
-			"data directory grows; remove the key, or add that one if another copy exists or the loss is acceptable",
+		n.logger.Warn("history_retention has no effect without archives or allow_history_loss = true, so all history is kept "+
+			"and the data directory grows; list the archives that keep a copy, or remove the key",
 			"history_retention", n.config.HistoryRetention.String())
 	}
 	n.store, err = store.Open(store.Options{
 		Directory:     filepath.Join(n.config.DataDirectory, storeDirectory),
 		BlockInterval: n.genesis.Schedule.BlockInterval,
 		Retention:     n.config.GetRetention(),
+		RequiresCopy:  !n.config.AllowHistoryLoss,
+		Identity:      n.genesis.HostIdentity(),
 		Logger:        n.logger,
 		Registerer:    n.registry,
 	})
@@ -48,6 +52,31 @@ func (n *node) openStore() (err error) {
 	}
 	n.closers = append(n.closers, n.store)
 	n.services = append(n.services, n.watchStore)
+	return nil
+}
+
+// openArchives starts the repair of the history, and the checks that the retention waits for.
+func (n *node) openArchives() error {
+	archives := catchup.Archives{Tip: n.tip}
+	client := &http.Client{Transport: http.DefaultTransport.(*http.Transport).Clone()}
+	for index, location := range n.config.Archives {
+		source, err := archive.ParseSource(location, client)
+		if err != nil {
+			return fmt.Errorf("archives[%d]: %w", index, err)
+		}
+		archives.Sources = append(archives.Sources, source)
+	}
+	options := catchup.Options{Genesis: n.genesis, Mesh: n.mesh, Store: n.store, Logger: n.logger}
+	n.services = append(n.services, n.store.ScrubArchive, func(ctx context.Context) error {
+		defer client.CloseIdleConnections()
+		return catchup.BackfillHistory(ctx, options, archives)
+	}, func(ctx context.Context) error { return archives.StoreSeals(ctx, options) })
+	if n.config.GetRetention() > 0 && !n.config.AllowHistoryLoss {
+		n.services = append(n.services, func(ctx context.Context) error {
+			defer client.CloseIdleConnections()
+			return archives.ConfirmCopies(ctx, options)
+		})
+	}
 	return nil
 }
 

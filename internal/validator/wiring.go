@@ -11,7 +11,6 @@ import (
 	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/internal/telemetry"
 	"github.com/proofrelay/proofrelay/internal/validator/bodies"
-	"github.com/proofrelay/proofrelay/internal/validator/catchup"
 	"github.com/proofrelay/proofrelay/internal/validator/chain"
 	"github.com/proofrelay/proofrelay/internal/validator/mempool"
 	"github.com/proofrelay/proofrelay/internal/validator/peer"
@@ -59,11 +58,6 @@ func (n *node) openMesh() error {
 	server.RegisterHandlers(n.mesh)
 	n.monitor = peersync.NewMonitor(n.mesh, n.clock)
 	n.services = append(n.services, n.mesh.Run)
-	n.services = append(n.services, func(ctx context.Context) error {
-		return catchup.BackfillHistory(ctx, catchup.Options{
-			Genesis: n.genesis, Mesh: n.mesh, Store: n.store, Logger: n.logger,
-		})
-	})
 	return nil
 }
 

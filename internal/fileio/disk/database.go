@@ -19,8 +19,9 @@ const (
 	TableBlock              Table = 'b' // height: entry of the block log
 	TableValidatorSetChange Table = 'c' // height: signed header that changes the validator set
 	TableBodyLocation       Table = 'd' // digest, segment: offset and length of a finalized body
-	TableEventDirectory     Table = 'e' // height: file, and each event's kind, hash and location
-	TableHistoryRanges      Table = 'h' // durable height and retained ranges of the history
+	TableEventDirectory     Table = 'e' // height: each event's kind, hash and location in the event files of releases up to 0.3.0
+	TableEventFileRanges    Table = 'h' // durable height and remaining ranges of those files
+	TableHistoryBounds      Table = 'H' // lowest height that is not pruned, and durable height of the history
 	TableArchivedSegment    Table = 's' // segment: empty, once its unfinalized bodies are collected
 )
 

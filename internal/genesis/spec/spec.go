@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/archive"
 	"github.com/proofrelay/proofrelay/internal/endpoints/baseurl"
 	"github.com/proofrelay/proofrelay/internal/fileio/tomlfile"
 	"github.com/proofrelay/proofrelay/internal/genesis"
@@ -153,7 +154,7 @@ func (n *Network) describeLaunch() (*launch.Network, error) {
 		}}
 		for index, validator := range ledger.Validators {
 			// Distinct names let several validators run from one directory.
-			described, err := validator.describeLaunch(fmt.Sprintf("%s-%d", ledger.ID, index))
+			described, err := validator.describeLaunch(fmt.Sprintf("%s-%d", ledger.ID, index), listArchives(network.Gateways, ledger.ID))
 			if err != nil {
 				return nil, fmt.Errorf("ledgers[%d].validators[%d]: %w", ledgerIndex, index, err)
 			}
@@ -179,12 +180,24 @@ func (n *Network) assignOperatorKeys(operators [][]launch.Server) error {
 	return err
 }
 
-func (v Validator) describeLaunch(name string) (launch.Validator, error) {
+// listArchives returns the archive of the ledger at the first process of each gateway operator. An operator's other processes
+// are no independent copies.
+func listArchives(operators [][]launch.Server, ledgerID string) (urls []string) {
+	for _, processes := range operators {
+		if len(processes) > 0 {
+			urls = append(urls, processes[0].Scheme+"://"+processes[0].APIAddress+"/"+ledgerID+archive.EndpointPath)
+		}
+	}
+	return urls
+}
+
+func (v Validator) describeLaunch(name string, archives []string) (launch.Validator, error) {
 	server, err := parseServer("api_url", v.APIURL)
 	server.Name = name
 	editConfig := func(settings *config.Validator) {
 		settings.KeyFile = name + ".key"
 		settings.DataDirectory = name + "-data"
+		settings.Archives = archives
 		if server.Scheme == "https" {
 			settings.TLSCertificateFile = "tls-certificate.pem"
 			settings.TLSKeyFile = "tls-key.pem"

@@ -26,7 +26,7 @@ func (d *gapDownload) anchorAtStoredHeader(heights eventlog.HeightRange) error {
 	if header, err := loadHeader(d.Store, heights.Last); err == nil {
 		d.setAnchor(heights, header.Hash())
 	} else if header, err = loadHeader(d.Store, heights.Last+1); err == nil {
-		d.setAnchor(heights, getParentHash(header))
+		d.setAnchor(heights, header.ParentHash())
 	} else {
 		return err
 	}

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// A batch ends at the first of these limits, and becomes one event file.
+	// A batch ends at the first of these limits, and is then stored.
 	maxBatchBlocks = 1024
 	maxBatchBytes  = 32 << 20
 	// While no peer supplies a gap, the pause between attempts doubles within these bounds.
@@ -23,16 +23,31 @@ const (
 	maxBackfillPause = 30 * time.Second
 	// maxBackfillTurn ends the turn of a peer that sends one block's bodies slowly.
 	maxBackfillTurn = 15 * time.Second
+	// archiveRetryFactor limits failed turns of the archives to about a tenth of the time.
+	archiveRetryFactor = 10
 )
 
-// BackfillHistory fetches the events that a snapshot skipped or that a damaged file lost, until ctx
-// ends. It needs only Genesis, Mesh, Store and Logger of options.
-func BackfillHistory(ctx context.Context, options Options) error {
+// BackfillHistory fetches the events that a snapshot skipped or that a damaged file lost, from archives or else
+// from peers, until ctx ends. It needs only Genesis, Mesh, Store and Logger of options.
+func BackfillHistory(ctx context.Context, options Options, archives Archives) error {
 	pause := minBackfillPause
+	// An archive that does not answer costs a timeout, so peers get the turns after a failure.
+	var nextArchiveTurn time.Time
 	for poll.Sleep(ctx, pause) == nil {
 		gaps := options.Store.ListHistoryGaps()
 		startedAt := time.Now()
-		hasProgressed, err := fillNewestGap(ctx, options, gaps)
+		var hasProgressed bool
+		var err error
+		if len(gaps) > 0 && startedAt.After(nextArchiveTurn) {
+			hasProgressed, err = archives.fillGaps(ctx, options)
+			nextArchiveTurn = time.Now()
+			if !hasProgressed {
+				nextArchiveTurn = nextArchiveTurn.Add(archiveRetryFactor * time.Since(startedAt))
+			}
+		}
+		if err == nil && !hasProgressed {
+			hasProgressed, err = fillNewestGap(ctx, options, options.Store.ListHistoryGaps())
+		}
 		if err != nil {
 			return err
 		}
@@ -42,7 +57,7 @@ func BackfillHistory(ctx context.Context, options Options) error {
 			continue
 		}
 		if pause < maxBackfillPause && 2*pause >= maxBackfillPause {
-			options.Logger.Warn("no peer supplies the missing history; retrying in the background", "heights", gaps.String())
+			options.Logger.Warn("no peer or archive supplies the missing history; retrying in the background", "heights", gaps.String())
 		}
 		pause = min(2*pause, maxBackfillPause)
 	}

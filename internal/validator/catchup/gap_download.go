@@ -30,18 +30,8 @@ type gapDownload struct {
 }
 
 func newGapDownload(options Options) (*gapDownload, error) {
-	download := &gapDownload{Options: options}
-	changes, err := options.Store.ListValidatorSetChanges(0, 0)
-	initial := options.Genesis.Host.Validators
-	download.validatorSets = map[protocol.Hash]protocol.ValidatorSet{lightclient.HashValidators(initial): initial}
-	for _, change := range changes {
-		header, err := lightclient.DecodeHeader(change.SignedHeader)
-		if err != nil {
-			return nil, err
-		}
-		download.validatorSets[header.NextValidatorsHash()] = header.NextValidators
-	}
-	return download, err
+	validatorSets, err := loadValidatorSets(options)
+	return &gapDownload{Options: options, validatorSets: validatorSets}, err
 }
 
 // setAnchor starts the download at heights.Last, whose block has lastHash. d must have no block yet.
@@ -57,11 +47,6 @@ func loadHeader(storage *store.Store, height uint64) (*lightclient.Header, error
 		return nil, err
 	}
 	return lightclient.DecodeHeader(encoded)
-}
-
-func getParentHash(header *lightclient.Header) (hash protocol.Hash) {
-	copy(hash[:], header.Consensus.LastBlockID.Hash)
-	return hash
 }
 
 // findValidators returns the set that header names. It asks source if no known change leads to that set: at
@@ -108,7 +93,7 @@ func (d *gapDownload) fetchBlocks(ctx context.Context, source peersync.Source) e
 		for _, event := range d.events {
 			d.byteCount += protocol.HashSize + len(event.Body)
 		}
-		d.expectedHash = getParentHash(d.header)
+		d.expectedHash = d.header.ParentHash()
 		d.header = nil
 		d.remaining.Last--
 	}

@@ -36,7 +36,7 @@ func (c *confirmer) leadsToPendingChange(ctx context.Context, attempt syncAttemp
 	for hash, change := range changes {
 		if c.pendingChains[hash] == nil {
 			// With the parent's hash, source need not have stored the change itself.
-			c.pendingChains[hash] = &trustedChain{height: change.Height(), hashes: []protocol.Hash{hash, getParentHash(change)}}
+			c.pendingChains[hash] = &trustedChain{height: change.Height(), hashes: []protocol.Hash{hash, change.ParentHash()}}
 		}
 		if c.pendingChains[hash].checkAncestor(ctx, source, header) != nil {
 			return false
@@ -57,7 +57,7 @@ func (c *confirmer) hasConfirmedSuccessor(ctx context.Context, source peersync.S
 		if err != nil {
 			return false
 		}
-		if getParentHash(successor) == hash && successor.ValidatorsHash() == current.ValidatorsHash &&
+		if successor.ParentHash() == hash && successor.ValidatorsHash() == current.ValidatorsHash &&
 			c.tracker.VerifyKnownSigners(successor) == nil {
 			return true
 		}

@@ -130,8 +130,8 @@ func TestHeaderMustLeadToTheLastChangeOfEveryPeer(t *testing.T) {
 	retiredTemplate.Validators, retiredTemplate.NextValidators = view.Host.Validators, view.Host.Validators
 	minorityTemplate.SignerCount = 1
 	retiredSuccessor, minoritySuccessor := forkedPair.Kestrel.SignHeader(retiredTemplate), forkedPair.Kestrel.SignHeader(minorityTemplate)
-	require.Equal(t, forgedChange.Hash(), getParentHash(retiredSuccessor))
-	require.Equal(t, forgedChange.Hash(), getParentHash(minoritySuccessor))
+	require.Equal(t, forgedChange.Hash(), retiredSuccessor.ParentHash())
+	require.Equal(t, forgedChange.Hash(), minoritySuccessor.ParentHash())
 
 	for name, test := range map[string]struct {
 		header *lightclient.Header

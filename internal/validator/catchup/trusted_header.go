@@ -58,7 +58,7 @@ func (c *trustedChain) checkAncestor(ctx context.Context, source peersync.Source
 		if hash := child.Consensus.ComputeHash(); hash != c.hashes[knownDepth] {
 			return fmt.Errorf("header %d has hash %s, but the trusted header requires %s", child.Height(), hash, c.hashes[knownDepth])
 		}
-		c.hashes = append(c.hashes, getParentHash(child))
+		c.hashes = append(c.hashes, child.ParentHash())
 	}
 	if header.Hash() != c.hashes[depth] {
 		return fmt.Errorf("header %d has hash %s, but the trusted header requires %s", header.Height(), header.Hash(), c.hashes[depth])

@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/proofrelay/proofrelay/internal/archive"
+	"github.com/proofrelay/proofrelay/internal/endpoints/baseurl"
 	"github.com/proofrelay/proofrelay/internal/fileio/tomlfile"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -44,8 +46,11 @@ type Validator struct {
 	TLSCertificateFile string `toml:"tls_certificate_file,omitempty"`
 	TLSKeyFile         string `toml:"tls_key_file,omitempty"`
 
-	// HistoryRetention is how long blocks, events and indexes are kept if AllowHistoryLoss is set. 0 keeps everything.
+	// HistoryRetention is how long blocks, events and indexes are kept, given Archives or AllowHistoryLoss. 0 keeps everything.
 	HistoryRetention tomlfile.Duration `toml:"history_retention"`
+	// Archives are the URLs or paths of other copies of the ledger's archive. The validator repairs its history from them,
+	// and without AllowHistoryLoss deletes only what it has verified there.
+	Archives []string `toml:"archives,multiline,omitempty"`
 	// AllowHistoryLoss is the operator's consent to the deletion of history of which no other copy may exist. It is a
 	// separate key because the files that releases up to 0.3.0 generated have a HistoryRetention that nobody chose.
 	AllowHistoryLoss bool `toml:"allow_history_loss,omitempty"`
@@ -98,12 +103,17 @@ func LoadValidator(path string) (*Validator, error) {
 	} {
 		*field = tomlfile.ResolvePath(path, *field)
 	}
+	for index, location := range validator.Archives {
+		if !archive.IsURL(location) {
+			validator.Archives[index] = tomlfile.ResolvePath(path, location)
+		}
+	}
 	return validator, nil
 }
 
 // GetRetention returns the age at which history is deleted, or 0 if none is.
 func (v *Validator) GetRetention() time.Duration {
-	if !v.AllowHistoryLoss {
+	if !v.AllowHistoryLoss && len(v.Archives) == 0 {
 		return 0
 	}
 	return v.HistoryRetention.Duration
@@ -142,7 +152,28 @@ func (v *Validator) Validate() error {
 		failures = append(failures, fmt.Errorf("max_transactions_per_second is %d, expected 0 or more",
 			v.MaxTransactionsPerSecond))
 	}
-	return errors.Join(append(failures, v.validatePeers())...)
+	return errors.Join(append(failures, v.validateArchives(), v.validatePeers())...)
+}
+
+// validateArchives refuses a repeated entry, which would count as a second copy.
+func (v *Validator) validateArchives() error {
+	var failures []error
+	seen := map[string]bool{"": true}
+	for index, location := range v.Archives {
+		if archive.IsURL(location) {
+			parsed, err := baseurl.Parse(location)
+			if err != nil {
+				failures = append(failures, fmt.Errorf("archives[%d]: %w", index, err))
+				continue
+			}
+			location = parsed.Identity
+		}
+		if seen[location] {
+			failures = append(failures, fmt.Errorf("archives[%d] %q is empty or repeated", index, location))
+		}
+		seen[location] = true
+	}
+	return errors.Join(failures...)
 }
 
 func (v *Validator) validatePeers() error {

@@ -55,7 +55,8 @@ func TestHistoryIsDeletedOnlyWithTheOperatorsConsent(t *testing.T) {
 	for lines, expected := range map[string]time.Duration{
 		"":                               0,
 		"history_retention = '168h0m0s'": 0, // Release 0.3.0 generated this line.
-		"allow_history_loss = true":      0,
+		"history_retention = '7d'\narchives = ['https://gateway.example/kestrel/archive']": 168 * time.Hour,
+		"allow_history_loss = true":                           0,
 		"history_retention = '7d'\nallow_history_loss = true": 168 * time.Hour,
 	} {
 		loaded, err := config.LoadValidator(writeConfig(t, "ledger_id = 'kestrel'\n"+lines))

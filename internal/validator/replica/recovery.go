@@ -88,6 +88,7 @@ func (r *Replica) loadCheckpoint(height uint64) (*store.LoggedBlock, *lightclien
 // publishBaseState publishes the state of a checkpoint or snapshot, whose blocks this process has not executed.
 func (r *Replica) publishBaseState(logged *store.LoggedBlock, header *lightclient.Header, state *ledger.State) {
 	r.dateClientHeader(logged, state.Client().LatestHeight())
+	r.options.Store.SetAccumulatorFirstHeight(state.GetAccumulatorFirstHeight())
 	r.publishState(logged, state.WithBlockHash(header.Hash()))
 }
 

@@ -202,6 +202,7 @@ func (r *Replica) commitBlock(decision consensus.Decision, executed *execution) 
 // publishBlock advances to a block that is durable in the log.
 func (r *Replica) publishBlock(logged *store.LoggedBlock, header *lightclient.Header, executed *execution) error {
 	executed.result.State = executed.result.State.WithBlockHash(header.Hash())
+	r.options.Store.SetAccumulatorFirstHeight(executed.result.State.GetAccumulatorFirstHeight())
 	if err := r.options.Store.AppendEvents(logged.Height, executed.result.Events); err != nil {
 		return err
 	}

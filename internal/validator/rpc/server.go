@@ -72,7 +72,8 @@ func NewServer(options Options) (*Server, error) {
 	}
 	service := &ledgerService{Options: options, Service: historyapi.New(historySource{options.Store, options.Tip, options.GenesisValidators})}
 	routes := apiserver.LedgerRoutes{
-		Ledger: service, Relay: options.NewRelayHandler(service), CheckReady: service.checkReady, CheckHealth: options.Tip.CheckHealth,
+		Archive: options.Store.GetArchive(),
+		Ledger:  service, Relay: options.NewRelayHandler(service), CheckReady: service.checkReady, CheckHealth: options.Tip.CheckHealth,
 	}
 	return &Server{Handler: server.AllowAllOrigins(server.NewLedgerRouter(routes)), server: server}, nil
 }

@@ -80,23 +80,33 @@ func (s *Store) GetBlock(height uint64) (block *LoggedBlock, err error) {
 		if latestHeight := s.LatestHeight(); height > latestHeight {
 			return fmt.Errorf("height %d %w: the latest height is %d", height, ErrNotFound, latestHeight)
 		}
-		encoded, err := s.disk.Get(disk.TableBlock.EncodeKey(height))
-		if errors.Is(err, ErrNotFound) {
+		if block, err = s.readBlock(height); errors.Is(err, ErrNotFound) {
 			return fmt.Errorf("height %d is %w: the retained heights are %s", height, ErrPruned, s.GetHistoryRanges())
-		}
-		if err == nil {
-			block, err = decodeBlock(height, encoded)
 		}
 		return err
 	})
 	return block, err
 }
 
-// GetSignedHeader returns the header at height, with the errors of GetBlock.
-func (s *Store) GetSignedHeader(height uint64) ([]byte, error) {
-	block, err := s.GetBlock(height)
+func (s *Store) readBlock(height uint64) (*LoggedBlock, error) {
+	encoded, err := s.disk.Get(disk.TableBlock.EncodeKey(height))
 	if err != nil {
 		return nil, err
+	}
+	return decodeBlock(height, encoded)
+}
+
+// GetSignedHeader returns the header at height, with the errors of GetBlock.
+func (s *Store) GetSignedHeader(height uint64) (header []byte, err error) {
+	block, err := s.GetBlock(height)
+	if errors.Is(err, ErrPruned) { // The log lacks the blocks of FillFromArchives.
+		err = s.runOperation(func() error {
+			header, err = s.history.GetSignedHeader(height)
+			return err
+		})
+	}
+	if block == nil {
+		return header, err
 	}
 	return bytes.Clone(block.SignedHeader), nil // The original would keep all items in memory.
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/proofrelay/proofrelay/internal/archive/layout"
 	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/protocol"
 	"github.com/stretchr/testify/require"
@@ -53,11 +54,11 @@ func TestDamageToAnyFileIsRepairedOrReportedWithAStep(t *testing.T) {
 				contents, err := os.ReadFile(filepath.Join(fixture, name))
 				require.NoError(t, err)
 				replaceFile(t, memory, testDirectory+"/"+name, damage(contents))
-				eventFiles, _ := measureFiles(t, memory, "events")
-				if err := recoverDamagedStore(t, memory, strings.HasPrefix(name, "events/")); err != nil {
+				eventFiles, _ := measureFiles(t, memory, "archive/segments")
+				if err := recoverDamagedStore(t, memory, strings.HasPrefix(name, "archive/segments/")); err != nil {
 					require.Contains(t, name, "database/", "every other file is repaired: %v", err)
 					require.ErrorContains(t, err, "move data aside")
-					remainingFiles, _ := measureFiles(t, memory, "events")
+					remainingFiles, _ := measureFiles(t, memory, "archive/segments")
 					require.ElementsMatch(t, eventFiles, remainingFiles)
 				}
 			})
@@ -134,12 +135,23 @@ func recoverDamagedStore(t *testing.T, filesystem vfs.FS, needsPeers bool) error
 	return nil
 }
 
-func TestLostEventFileIsNoticedWithoutAQuery(t *testing.T) {
-	options := Options{Directory: createDamageFixture(t), BlockInterval: testBlockInterval}
-	require.NoError(t, os.Remove(filepath.Join(options.Directory, "events/00000000000000000006.events")))
+func TestTruncatedSegmentIsNoticedWithoutAQuery(t *testing.T) {
+	options := Options{Directory: t.TempDir(), BlockInterval: testBlockInterval}
 	s := openStore(t, options)
-	finalizeBlocks(t, s, damageTestHeight+2)
-	require.Equal(t, eventlog.Ranges{{First: 6, Last: 10}}, s.ListHistoryGaps())
+	finalizeBlocks(t, s, layout.SegmentBlocks+checkpointInterval)
+	require.NoError(t, s.Close())
+	path := filepath.Join(options.Directory, archiveDirectory, layout.Blocks.FormatSegmentName(1, layout.SealedSuffix))
+	info, err := os.Stat(path)
+	require.NoError(t, err)
+	require.NoError(t, os.Truncate(path, info.Size()-1))
+	s = openStore(t, options)
+	require.NoError(t, s.runMaintenance())
+	require.Equal(t, eventlog.Ranges{{First: layout.SegmentBlocks, Last: layout.SegmentBlocks}}, s.ListHistoryGaps())
+	require.NoError(t, fillGaps(s))
+	repaired, err := os.Stat(path)
+	require.NoError(t, err)
+	require.Equal(t, info.Size(), repaired.Size())
+	verifyStore(t, s)
 }
 
 func TestStartUpReadsEachSegmentOnceAndNoBodyLocation(t *testing.T) {

@@ -11,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/internal/archive/layout"
 )
 
 const (
@@ -198,7 +200,11 @@ func corruptFiles(t *testing.T, filesystem vfs.FS, subdirectory string) {
 	for _, path := range paths {
 		file, err := filesystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 		require.NoError(t, err)
-		_, err = file.WriteAt([]byte("corrupt"), 50)
+		offset := int64(50)
+		if strings.Contains(path, archiveDirectory) {
+			offset += layout.TableSize + 120 // The first body of the first record.
+		}
+		_, err = file.WriteAt([]byte("corrupt"), offset)
 		require.NoError(t, err)
 		require.NoError(t, file.Close())
 	}
@@ -211,7 +217,7 @@ func TestCorruptFileIsAnErrorAndNeverAnAnswer(t *testing.T) {
 			_, err := s.GetBody(digest)
 			return err
 		},
-		"events": func(s *Store) error {
+		"archive/segments": func(s *Store) error {
 			_, err := s.ReadEventBodies(1, []int{0})
 			return err
 		},

@@ -7,13 +7,15 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/proofrelay/proofrelay/internal/archive/layout"
 	"github.com/proofrelay/proofrelay/internal/fileio/disk"
-	"github.com/proofrelay/proofrelay/internal/validator/store/history"
+	"github.com/proofrelay/proofrelay/internal/migrate/eventfiles"
 )
 
 // FormatVersion is the version of the directory layout, and of the database keys and values. Version 2
-// adds gaps to the block log and the history, so a version 1 directory is a valid version 2 directory.
-const FormatVersion = 2
+// adds gaps to the block log and the history, so a version 1 directory is a valid version 2 directory. Version 3 keeps
+// the history in an archive, to which package eventfiles moves that of earlier versions.
+const FormatVersion = 3
 
 var errUnknownFormat = errors.New("unknown format; start the release that wrote the directory, or a later one")
 
@@ -37,7 +39,7 @@ func (s *Store) checkFormatVersion(hasDataFiles bool) error {
 // containsDataFiles reports whether directory has files that only its database describes. Recovery with
 // a new database would delete them as the remains of a crash.
 func containsDataFiles(filesystem vfs.FS, directory string) bool {
-	return slices.ContainsFunc([]string{history.Directory, checkpointDirectory}, func(subdirectory string) bool {
+	return slices.ContainsFunc([]string{eventfiles.Directory, archiveDirectory + "/" + string(layout.Blocks), checkpointDirectory}, func(subdirectory string) bool {
 		names, _ := filesystem.List(filesystem.PathJoin(directory, subdirectory)) // Recovery lists it again, and reports errors.
 		return len(names) > 0
 	})

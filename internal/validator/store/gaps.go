@@ -5,6 +5,7 @@ import (
 
 	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/fileio/disk"
+	"github.com/proofrelay/proofrelay/internal/validator/store/history"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -23,12 +24,7 @@ func (s *Store) ListHistoryGaps() eventlog.Ranges {
 	return retained.Complement(eventlog.HeightRange{First: s.computeRetentionStart(), Last: lastHeight})
 }
 
-func (s *Store) countMissingHeights() (count uint64) {
-	for _, gap := range s.ListHistoryGaps() {
-		count += gap.Last - gap.First + 1
-	}
-	return count
-}
+func (s *Store) countMissingHeights() uint64 { return s.ListHistoryGaps().Count() }
 
 // FillHistoryGap durably adds one or more consecutive, ascending blocks whose events are missing.
 func (s *Store) FillHistoryGap(blocks []FetchedBlock) error {
@@ -38,15 +34,15 @@ func (s *Store) FillHistoryGap(blocks []FetchedBlock) error {
 		batch := s.disk.NewBatch()
 		// The added entries have no items, so they must not pass as part of the log that a replay can use.
 		batch.Set(disk.TableLogStart.EncodeKey(), disk.AppendIntegers(nil, s.EarliestHeight()))
-		events := make([][]protocol.EncodedEvent, len(blocks))
+		filled := make([]history.Block, len(blocks))
 		for index, block := range blocks {
-			events[index] = block.Events
+			filled[index] = history.Block{Height: block.Height, SignedHeader: block.SignedHeader, Events: block.Events}
 			// An existing entry may have items, which a replay needs. Other errors are sticky.
 			if _, err := s.disk.Get(disk.TableBlock.EncodeKey(block.Height)); errors.Is(err, ErrNotFound) {
 				addBlock(batch, &block.LoggedBlock)
 			}
 		}
-		if err := s.history.Fill(batch, blocks[0].Height, events); err != nil {
+		if err := s.history.Fill(batch, filled); err != nil {
 			return err
 		}
 		s.lowestHeight = min(s.lowestHeight, blocks[0].Height)

@@ -52,9 +52,27 @@ func (s *Store) runMaintenance() error {
 		s.bodies.ArchiveExpired(),
 		s.pruneBlocks(),
 		s.bodies.Prune(s.lowestHeight),
+		s.migrateHistory(),
 		s.repairHistory(),
 		s.history.MergeIndex(maxRunSpan, s.maintenanceStop),
 	)
+}
+
+func (s *Store) reportDamage(damaged eventlog.Ranges) {
+	if len(damaged) > 0 {
+		s.logger.Warn("a file of the history is damaged or missing; its heights will be fetched from peers or archives", "heights", damaged.String())
+	}
+}
+
+func (s *Store) migrateHistory() error {
+	startedAt := time.Now()
+	damaged, hasMore, err := s.history.MigrateOldEvents()
+	s.reportDamage(damaged)
+	if hasMore {
+		// Pausing for as long as the step took leaves half of the disk to consensus.
+		time.AfterFunc(time.Since(startedAt), s.triggerMaintenance)
+	}
+	return err
 }
 
 func (s *Store) repairHistory() error {
@@ -62,9 +80,7 @@ func (s *Store) repairHistory() error {
 	if err != nil {
 		return err
 	}
-	if len(damaged) > 0 {
-		s.logger.Warn("an event file is damaged or missing; its heights will be fetched from peers", "heights", damaged.String())
-	}
+	s.reportDamage(damaged)
 	hasWritten, err := s.history.RepairIndex()
 	if hasWritten && err == nil {
 		s.triggerMaintenance() // One run per pass keeps the wait of Close and ImportSnapshot short.
@@ -81,15 +97,16 @@ func (s *Store) computeRetentionStart() uint64 {
 	return latestHeight - s.retentionBlocks
 }
 
-// pruneBlocks removes the blocks and history that are outside the retention and below the newest checkpoint.
+// pruneBlocks removes the blocks and history that are outside the retention, below the newest checkpoint and, if that is
+// required, known to have another copy.
 func (s *Store) pruneBlocks() error {
-	firstHeight := min(s.computeRetentionStart(), s.getCheckpointHeight())
+	firstHeight := min(s.computeRetentionStart(), s.getCheckpointHeight(), s.uncopiedHeight.Load())
 	if firstHeight <= s.lowestHeight+s.retentionBlocks/pruneStepsPerRetention {
 		return nil
 	}
 	batch := s.disk.NewBatch()
 	batch.DeleteRange(disk.TableBlock.EncodeKey(s.lowestHeight), disk.TableBlock.EncodeKey(firstHeight))
-	if err := s.history.Prune(batch, eventlog.HeightRange{First: s.lowestHeight, Last: firstHeight - 1}); err != nil {
+	if err := s.history.Prune(batch, firstHeight); err != nil {
 		return err
 	}
 	s.lowestHeight = firstHeight

@@ -12,20 +12,23 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/internal/archive/layout"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-func TestLostEventFilesBecomeGapsWithoutANewBlock(t *testing.T) {
-	options := Options{Directory: createDamageFixture(t), BlockInterval: 10 * time.Millisecond}
+func TestLostSegmentsBecomeGapsWithoutANewBlock(t *testing.T) {
+	options := Options{Directory: t.TempDir(), BlockInterval: 10 * time.Millisecond}
 	s := openStore(t, options)
-	// The maintenance pass of Open can find only one of them.
-	for height, name := range map[uint64]string{6: "00000000000000000006.events", 1: "00000000000000000001.events"} {
-		require.NoError(t, os.Remove(filepath.Join(options.Directory, "events", name)))
+	finalizeBlocks(t, s, layout.SegmentBlocks+2)
+	for height, suffix := range map[uint64]string{1: layout.SealedSuffix, layout.SegmentBlocks + 1: layout.PartialSuffix} {
+		require.NoError(t, os.Remove(filepath.Join(options.Directory, archiveDirectory, layout.Blocks.FormatSegmentName(height, suffix))))
 		require.Eventually(t, func() bool {
 			_, err := s.ReadEventBodies(height, []int{0})
 			return err != nil && s.ListHistoryGaps().Contains(height)
 		}, time.Minute, 10*time.Millisecond)
 	}
+	require.NoError(t, fillGaps(s))
+	verifyStore(t, s)
 }
 
 // cleanPagesFS models Linux after a failed fsync: the unwritten pages of an existing file stay readable, and a

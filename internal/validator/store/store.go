@@ -1,5 +1,5 @@
 // Package store is a validator's durable storage: block bodies, the block log, state checkpoints,
-// the payment log and the event history.
+// the payment log and the history, which is an archive with an index.
 //
 // The validator recovers by loading the newest checkpoint and executing the block log after it.
 // These invariants make that possible after a crash at any point:
@@ -27,6 +27,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/proofrelay/proofrelay/internal/archive/archivestore"
 	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/fileio/disk"
 	"github.com/proofrelay/proofrelay/internal/validator/store/bodystore"
@@ -59,6 +60,10 @@ type Options struct {
 	// Retention is how long blocks and history are kept; 0 keeps everything. It is counted in blocks
 	// of BlockInterval, so a stalled ledger loses no history.
 	Retention time.Duration
+	// RequiresCopy limits the retention to the heights below that of ConfirmCopy.
+	RequiresCopy bool
+	// Identity names the ledger in the archive.
+	Identity protocol.LedgerIdentity
 	// Logger and Registerer may be nil.
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -73,6 +78,7 @@ type Store struct {
 
 	disk     *disk.Disk
 	bodies   *bodystore.Store
+	archive  *archivestore.Store
 	history  *history.History
 	payments *payments.Log
 
@@ -88,6 +94,8 @@ type Store struct {
 	maintenanceGroup   sync.WaitGroup
 	// lowestHeight, guarded by maintenanceMutex, is the first height of the log, gaps included.
 	lowestHeight uint64
+	// uncopiedHeight is the lowest height that the retention must keep because no other copy of it is known.
+	uncopiedHeight atomic.Uint64
 
 	appendMutex    sync.Mutex
 	earliestHeight atomic.Uint64
@@ -120,7 +128,7 @@ func Open(options Options) (*Store, error) {
 		return nil, s.AddRecoveryStep(err)
 	}
 	if err = s.checkFormatVersion(hasDataFiles); err == nil {
-		err = s.recoverComponents(max(schedule.CountBlocks(unfinalizedBodyLifetime), 2))
+		err = s.recoverComponents(options, max(schedule.CountBlocks(unfinalizedBodyLifetime), 2))
 	}
 	if err == nil {
 		s.payments, err = payments.Open(s.disk, payments.Options{Logger: s.logger, Registerer: options.Registerer})
@@ -136,7 +144,7 @@ func Open(options Options) (*Store, error) {
 	return s, nil
 }
 
-func (s *Store) recoverComponents(bodyGraceBlocks uint64) error {
+func (s *Store) recoverComponents(options Options, bodyGraceBlocks uint64) error {
 	lowestHeight, latestHeight, err := s.disk.GetKeyRange(disk.TableBlock)
 	if err != nil {
 		return err
@@ -155,8 +163,7 @@ func (s *Store) recoverComponents(bodyGraceBlocks uint64) error {
 	if s.bodies, err = bodystore.Open(s.disk, latestHeight, s.getCheckpointHeight(), bodyGraceBlocks); err != nil {
 		return err
 	}
-	s.history, err = history.Open(s.disk, s.getCheckpointHeight())
-	return err
+	return s.openHistory(options)
 }
 
 // GetPaymentLog returns the payment log, which is empty until its Restore.

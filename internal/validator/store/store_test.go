@@ -48,13 +48,15 @@ func TestOutOfOrderWritesAreRefused(t *testing.T) {
 func TestRetentionKeepsDiskUseFlat(t *testing.T) {
 	memory := vfs.NewMem()
 	s := openStore(t, buildOptions(memory, 20))
-	subdirectories := []string{"bodies", "events", "index", "checkpoints"}
+	subdirectories := []string{"bodies", "index", "checkpoints"}
 	finalizeBlocks(t, s, 180)
 	earlyPaths, earlyBytes := measureFiles(t, memory, subdirectories...)
 	finalizeBlocks(t, s, 900)
 	latePaths, lateBytes := measureFiles(t, memory, subdirectories...)
 	require.Len(t, latePaths, len(earlyPaths))
 	require.Equal(t, earlyBytes, lateBytes)
+	segments, _ := measureFiles(t, memory, "archive/segments")
+	require.ElementsMatch(t, []string{"data/archive/segments/000000/000000000769.segment", "data/archive/segments/000000/000000000897.partial"}, segments)
 	verifyStore(t, s)
 
 	_, err := s.GetBlock(879)
@@ -73,7 +75,7 @@ func TestRetentionKeepsDiskUseFlat(t *testing.T) {
 		keyCounts[disk.Table(key[0])]++
 		return true, nil
 	}))
-	for _, table := range []disk.Table{disk.TableBlock, disk.TableBodyLocation, disk.TableEventDirectory, disk.TableArchivedSegment} {
+	for _, table := range []disk.Table{disk.TableBlock, disk.TableBodyLocation, disk.TableArchivedSegment} {
 		require.LessOrEqual(t, keyCounts[table], 30, "table %c", table)
 	}
 }
@@ -236,7 +238,7 @@ func TestUnknownFormatVersionIsRefused(t *testing.T) {
 	batch.Set(disk.TableFormatVersion.EncodeKey(), disk.AppendIntegers(nil, 99))
 	require.NoError(t, errors.Join(s.disk.Commit(batch), s.Close()))
 	_, err := Open(options)
-	require.ErrorContains(t, err, "format version is 99, expected at most 2")
+	require.ErrorContains(t, err, "format version is 99, expected at most 3")
 }
 
 var fixtureDirectory = flag.String("write-fixture", "", "directory in which to create a fixture of the current format")
@@ -258,6 +260,10 @@ func TestVersion1DirectoryStillOpens(t *testing.T) {
 	replayLog(t, s)
 	finalizeBlocks(t, s, 2*fixtureHeight)
 	verifyStore(t, s)
+	require.Equal(t, eventlog.Ranges{{First: 1, Last: 2 * fixtureHeight}}, s.GetArchive().GetRanges())
+	eventFiles, err := os.ReadDir(directory + "/events")
+	require.NoError(t, err)
+	require.Empty(t, eventFiles)
 }
 
 func FuzzDecodeBlock(f *testing.F) {

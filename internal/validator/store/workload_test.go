@@ -214,7 +214,11 @@ func measureFiles(t testing.TB, filesystem vfs.FS, subdirectories ...string) (pa
 			path := filesystem.PathJoin(testDirectory, subdirectory, name)
 			info, err := filesystem.Stat(path)
 			require.NoError(t, err)
-			paths, byteCount = append(paths, path), byteCount+info.Size()
+			nestedPaths, size := []string{path}, info.Size()
+			if info.IsDir() {
+				nestedPaths, size = measureFiles(t, filesystem, filesystem.PathJoin(subdirectory, name))
+			}
+			paths, byteCount = append(paths, nestedPaths...), byteCount+size
 		}
 	}
 	return paths, byteCount

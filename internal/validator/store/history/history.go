@@ -1,23 +1,26 @@
-// Package history stores the events of finalized blocks, indexed by transaction ID and by batch.
+// Package history stores the finalized blocks in the validator's archive, and indexes their events by transaction ID and
+// by batch.
 //
-// Append only enqueues a block. One goroutine writes its event bodies to the current event file, its
-// event directory to the database and its keys to the index, all without fsync. Queued blocks are
-// served from memory, and index lookups wait for the queue.
+// Append only enqueues a block. One goroutine appends it to the archive and its keys to the index, both without fsync.
+// Queued blocks are served from memory, and index lookups wait for the queue.
 //
-// A flush syncs the event file and the index, and then commits the durable height. Open discards
-// everything above that height, and the validator appends it again while it replays the block log.
+// A flush syncs the archive and the index, and then commits the durable height. After Open, the heights above that one are
+// absent until the validator appends them again while it replays the block log.
 //
 // A snapshot or a damaged file leaves a gap, until Fill closes it. A lookup returns exactly the heights
 // that it searched: those that are both retained and indexed. Attestations of non-inclusion depend on that.
 package history
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 	"sync/atomic"
 
+	"github.com/proofrelay/proofrelay/internal/archive/archivestore"
 	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/fileio/disk"
+	"github.com/proofrelay/proofrelay/internal/migrate/eventfiles"
 	"github.com/proofrelay/proofrelay/internal/validator/store/keyindex"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -28,67 +31,79 @@ const maxQueuedBlocks = 4
 // queuedBlock is a block that the writer has not finished.
 type queuedBlock struct {
 	blockReader
-	written chan struct{}
+	encodedEvents []protocol.EncodedEvent
+	// indexed and written are closed in this order, also after a failure.
+	indexed, written chan struct{}
+}
+
+// Options configures a History.
+type Options struct {
+	Disk    *disk.Disk
+	Archive *archivestore.Store
+	// ReadHeader returns the signed header of a height in the block log.
+	ReadHeader func(height uint64) ([]byte, error)
+	// CheckpointHeight is the height above which the replay starts, so lower heights that are lost become a gap.
+	CheckpointHeight uint64
 }
 
 // History is an event history. It is safe for concurrent use, except that the caller serializes
-// Append with SkipTo, and SkipTo, Prune, Fill, RemoveDamaged, RepairIndex and MergeIndex with each other.
+// Append with SkipTo, and SkipTo, Prune, MigrateOldEvents, RemoveDamaged, RepairIndex and MergeIndex with each other.
 type History struct {
-	disk  *disk.Disk
-	index *keyindex.Index
+	disk       *disk.Disk
+	archive    *archivestore.Store
+	oldEvents  *eventfiles.Store
+	index      *keyindex.Index
+	readHeader func(height uint64) ([]byte, error)
+	// accumulatorFirstHeight is 0 until SetAccumulatorFirstHeight.
+	accumulatorFirstHeight atomic.Uint64
 
 	queue         chan *queuedBlock
 	writerStopped chan struct{}
 
-	// writerMutex guards writer and commits of the stored range. It is acquired first.
+	// writerMutex guards writer and commits of the bounds. It is acquired first.
 	writerMutex sync.Mutex
 	writer      writerState
 
-	// removalMutex is held for reading throughout a query, so that none of its heights is removed.
+	// removalMutex is held for reading throughout a query, so that none of its heights is pruned or moved.
 	removalMutex sync.RWMutex
-	directories  *eventlog.BlockCache[eventDirectory]
 
 	queueMutex sync.Mutex
-	retained   eventlog.Ranges
-	lastHeight uint64
-	queued     []*queuedBlock // consecutive, and ending at lastHeight
+	// bounds excludes the archive's blocks that are pruned or not yet replayed. The next Append follows its last height.
+	bounds eventlog.HeightRange
+	queued []*queuedBlock // consecutive, and ending at bounds.Last
 
-	// suspectHeight is the height of the last read that found its file corrupt, or 0.
-	suspectHeight atomic.Uint64
-	// probeHeights are the heights that RemoveDamaged has yet to read.
-	probeHeights []uint64
+	// unprobed are the heights whose segments RemoveDamaged has yet to probe.
+	unprobed eventlog.Ranges
 }
 
-// Open recovers the durable history of d and starts the writer. The replay starts above
-// checkpointHeight, so lower heights that a damaged database has lost become a gap.
-func Open(d *disk.Disk, checkpointHeight uint64) (*History, error) {
-	retained, durableHeight, err := loadRanges(d)
-	if err != nil {
+// Open recovers the durable history and starts the writer. The History closes options.Archive.
+func Open(options Options) (h *History, err error) {
+	h = &History{
+		disk: options.Disk, archive: options.Archive, readHeader: options.ReadHeader, unprobed: options.Archive.GetRanges(),
+		queue: make(chan *queuedBlock, maxQueuedBlocks), writerStopped: make(chan struct{}),
+	}
+	if h.oldEvents, err = eventfiles.Open(h.disk); err != nil {
 		return nil, err
 	}
-	h := &History{
-		disk:          d,
-		queue:         make(chan *queuedBlock, maxQueuedBlocks),
-		writerStopped: make(chan struct{}),
-		writer:        writerState{durableHeight: durableHeight, writtenHeight: durableHeight},
-		directories:   eventlog.NewBlockCache[eventDirectory](),
-		retained:      retained,
-		lastHeight:    durableHeight,
-	}
-	if h.writer.files, err = recoverEventFiles(d, durableHeight); err != nil {
+	if h.bounds, err = loadBounds(h.disk, h.oldEvents.GetDurableHeight()); err != nil {
 		return nil, err
 	}
-	if h.index, err = keyindex.Open(d, durableHeight); err != nil {
+	h.writer = writerState{durableHeight: h.bounds.Last, writtenHeight: h.bounds.Last}
+	if h.index, err = keyindex.Open(h.disk, h.bounds.Last); err != nil {
 		return nil, err
 	}
-	if durableHeight < checkpointHeight {
-		if err := h.SkipTo(d.NewBatch(), checkpointHeight); err != nil {
+	if h.bounds.Last < options.CheckpointHeight {
+		if err := h.SkipTo(h.disk.NewBatch(), options.CheckpointHeight); err != nil {
 			return nil, err
 		}
 	}
-	h.probeHeights = listProbeHeights(h.writer.files, retained)
 	go h.runWriter()
 	return h, nil
+}
+
+// SetAccumulatorFirstHeight passes BlockAccumulator.FirstHeight to the archive, before the next block is written.
+func (h *History) SetAccumulatorFirstHeight(firstHeight uint64) {
+	h.accumulatorFirstHeight.Store(firstHeight)
 }
 
 // Append adds the events of the next height, which the caller must not modify afterwards. It
@@ -97,40 +112,43 @@ func (h *History) Append(height uint64, events []protocol.EncodedEvent) error {
 	if err := h.disk.Err(); err != nil {
 		return err
 	}
-	if _, lastHeight := h.GetRanges(); height <= lastHeight {
+	if lastHeight := h.getBounds().Last; height <= lastHeight {
 		return nil
 	} else if height != lastHeight+1 {
 		return fmt.Errorf("events have height %d, expected %d", height, lastHeight+1)
 	}
-	block := &queuedBlock{blockReader: blockReader{height: height, queuedEvents: events}, written: make(chan struct{})}
-	block.events = eventlog.DescribeEvents(events)
+	block := &queuedBlock{encodedEvents: events, indexed: make(chan struct{}), written: make(chan struct{})}
+	block.blockReader = blockReader{height: height, events: eventlog.DescribeEvents(events), readBodies: block.selectBodies}
 	h.queueMutex.Lock()
-	h.lastHeight = height
-	h.retained = h.retained.Union(eventlog.HeightRange{First: height, Last: height})
+	h.bounds.Last = height
 	h.queued = append(h.queued, block)
 	h.queueMutex.Unlock()
 	h.queue <- block
 	return nil
 }
 
-// waitForWriter waits until the blocks appended so far are indexed.
-func (h *History) waitForWriter() error {
+func (b *queuedBlock) selectBodies(eventIndexes []int) ([][]byte, error) {
+	bodies := make([][]byte, len(eventIndexes))
+	for index, eventIndex := range eventIndexes {
+		bodies[index] = b.encodedEvents[eventIndex].Body
+	}
+	return bodies, nil
+}
+
+// getNewestQueued returns the last block of the queue, or nil.
+func (h *History) getNewestQueued() *queuedBlock {
 	h.queueMutex.Lock()
-	var written chan struct{}
-	if len(h.queued) > 0 {
-		written = h.queued[len(h.queued)-1].written
+	defer h.queueMutex.Unlock()
+	if len(h.queued) == 0 {
+		return nil
 	}
-	h.queueMutex.Unlock()
-	if written != nil {
-		<-written
-	}
-	return h.disk.Err()
+	return h.queued[len(h.queued)-1]
 }
 
 // Sync makes the blocks appended so far durable.
 func (h *History) Sync() error {
-	if err := h.waitForWriter(); err != nil {
-		return err
+	if newest := h.getNewestQueued(); newest != nil {
+		<-newest.written
 	}
 	h.writerMutex.Lock()
 	defer h.writerMutex.Unlock()
@@ -148,5 +166,5 @@ func (h *History) Close() error {
 	<-h.writerStopped
 	h.writerMutex.Lock()
 	defer h.writerMutex.Unlock()
-	return h.flushWrittenBlocks()
+	return cmp.Or(h.flushWrittenBlocks(), h.disk.RecordFailure(h.archive.Close()))
 }

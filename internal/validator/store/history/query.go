@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 
+	"github.com/proofrelay/proofrelay/internal/archive/archivestore"
 	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/fileio/disk"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -12,72 +14,73 @@ import (
 
 // blockReader reads the events of one block from the queue or from disk.
 type blockReader struct {
-	history *History
-	height  uint64
-	eventDirectory
-	queuedEvents []protocol.EncodedEvent // nil for a block on disk
+	height     uint64
+	events     []eventlog.EventInfo
+	readBodies func(eventIndexes []int) ([][]byte, error)
+}
+
+// blockSource is the archive, or the event files of an earlier release.
+type blockSource interface {
+	ListEvents(height uint64) ([]eventlog.EventInfo, error)
+	ReadEventBodies(height uint64, eventIndexes []int) ([][]byte, error)
 }
 
 // openBlock returns a reader that is valid while the caller excludes removals.
 func (h *History) openBlock(height uint64) (*blockReader, error) {
 	h.queueMutex.Lock()
-	lastHeight := h.lastHeight
-	retained := h.retained
+	bounds := h.bounds
 	var queued *queuedBlock
 	if index := slices.IndexFunc(h.queued, func(block *queuedBlock) bool { return block.height == height }); index >= 0 {
 		queued = h.queued[index]
 	}
 	h.queueMutex.Unlock()
+	var source blockSource = h.archive
 	switch {
-	case height > lastHeight:
-		return nil, fmt.Errorf("height %d %w: history ends at height %d", height, disk.ErrNotFound, lastHeight)
-	case !retained.Contains(height):
-		return nil, fmt.Errorf("height %d is %w: the retained heights are %s", height, eventlog.ErrPruned, retained)
+	case height > bounds.Last:
+		return nil, fmt.Errorf("height %d %w: history ends at height %d", height, disk.ErrNotFound, bounds.Last)
+	case height < bounds.First:
+		return nil, h.convertReadError(height, archivestore.ErrNotStored)
 	case queued != nil:
 		return &queued.blockReader, nil
+	case h.oldEvents.GetRanges().Contains(height):
+		source = h.oldEvents
 	}
-	directory, err := h.directories.GetOrLoad(height, func() (eventDirectory, int, error) {
-		encoded, err := h.disk.Get(disk.TableEventDirectory.EncodeKey(height))
-		if err != nil {
-			// A database that has lost this key may have lost any other, such as a validator set change.
-			return eventDirectory{}, 0, h.disk.RecordFailure(fmt.Errorf("read the event directory of height %d: %w", height, err))
-		}
-		directory, err := decodeEventDirectory(encoded)
-		return directory, len(directory.events), err
-	})
-	return &blockReader{history: h, height: height, eventDirectory: directory}, err
+	events, err := source.ListEvents(height)
+	return &blockReader{height: height, events: events, readBodies: func(eventIndexes []int) ([][]byte, error) {
+		bodies, err := source.ReadEventBodies(height, eventIndexes)
+		return bodies, h.convertReadError(height, err)
+	}}, h.convertReadError(height, err)
+}
+
+// convertReadError gives the error of a read of height from the archive the meaning that it has in the rest of the store.
+func (h *History) convertReadError(height uint64, err error) error {
+	switch {
+	case err == nil, errors.Is(err, disk.ErrCorrupt), errors.Is(err, syscall.EMFILE): // A burst of queries must not stop the node.
+		return err
+	case errors.Is(err, archivestore.ErrNotStored):
+		return fmt.Errorf("height %d is %w: the retained heights are %s", height, eventlog.ErrPruned, h.getRetained())
+	case errors.Is(err, archivestore.ErrDamaged):
+		return fmt.Errorf("%w: %w", disk.ErrCorrupt, err)
+	default:
+		return h.disk.RecordFailure(err)
+	}
+}
+
+// GetSignedHeader returns the header at height from the archive.
+func (h *History) GetSignedHeader(height uint64) ([]byte, error) {
+	if !h.getBounds().Contains(height) {
+		return nil, h.convertReadError(height, archivestore.ErrNotStored)
+	}
+	header, err := h.archive.GetSignedHeader(height)
+	return header, h.convertReadError(height, err)
 }
 
 func (b *blockReader) decodeEvent(eventIndex int) (protocol.Event, error) {
-	bodies, err := b.readBodies(eventIndex)
+	bodies, err := b.readBodies([]int{eventIndex})
 	if err != nil {
 		return nil, err
 	}
 	return protocol.DecodeEvent(b.events[eventIndex].Kind, bodies[0])
-}
-
-func (b *blockReader) readBodies(eventIndexes ...int) ([][]byte, error) {
-	bodies := make([][]byte, len(eventIndexes))
-	if b.queuedEvents != nil || len(eventIndexes) == 0 {
-		for index, eventIndex := range eventIndexes {
-			bodies[index] = b.queuedEvents[eventIndex].Body
-		}
-		return bodies, nil
-	}
-	err := b.history.disk.ReadRecordFile(b.file.formatFileName(), func(reader *disk.RecordReader) (err error) {
-		for index, eventIndex := range eventIndexes {
-			event := b.events[eventIndex]
-			record := disk.Record{Key: event.BodyHash, Offset: b.offsets[eventIndex], Length: event.BodySize}
-			if bodies[index], err = reader.ReadPayload(record); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-	if errors.Is(err, disk.ErrCorrupt) {
-		b.history.suspectHeight.Store(b.height)
-	}
-	return bodies, err
 }
 
 // ListEvents describes the events of the block at height.
@@ -99,13 +102,16 @@ func (h *History) ReadEventBodies(height uint64, eventIndexes []int) ([][]byte, 
 	if err != nil {
 		return nil, err
 	}
-	return block.readBodies(eventIndexes...)
+	return block.readBodies(eventIndexes)
 }
 
 // visitCandidates calls visit, in ascending order, for each event that the index lists under key,
 // and returns the heights that it searched.
 func (h *History) visitCandidates(key uint64, visit func(*blockReader, eventlog.EventPosition) error) (searched eventlog.Ranges, err error) {
-	if err := h.waitForWriter(); err != nil {
+	if newest := h.getNewestQueued(); newest != nil {
+		<-newest.indexed
+	}
+	if err := h.disk.Err(); err != nil {
 		return nil, err
 	}
 	h.removalMutex.RLock()

@@ -4,47 +4,46 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/fileio/disk"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// loadRanges returns the durable heights. The stored value is a list of pairs, the first of which ends
-// at durableHeight and may be empty. Format version 1 has only that pair.
-func loadRanges(d *disk.Disk) (retained eventlog.Ranges, durableHeight uint64, err error) {
-	const pairSize = 16
-	value, err := d.Get(disk.TableHistoryRanges.EncodeKey())
-	if err != nil && !errors.Is(err, disk.ErrNotFound) {
-		return nil, 0, err
+// loadBounds returns the lowest height that is not pruned, and the durable height. A directory that has no stored bounds yet
+// continues at oldDurableHeight.
+func loadBounds(d *disk.Disk, oldDurableHeight uint64) (bounds eventlog.HeightRange, err error) {
+	value, err := d.Get(disk.TableHistoryBounds.EncodeKey())
+	if errors.Is(err, disk.ErrNotFound) {
+		return eventlog.HeightRange{First: 1, Last: oldDurableHeight}, nil
+	} else if err != nil {
+		return bounds, err
 	}
-	for pair := range slices.Chunk(value, pairSize) {
-		var heights eventlog.HeightRange
-		if err := disk.DecodeIntegers(pair, &heights.First, &heights.Last); err != nil {
-			return nil, 0, err
-		}
-		retained = retained.Union(heights)
-		durableHeight = max(durableHeight, heights.Last)
-	}
-	return retained, durableHeight, nil
+	err = disk.DecodeIntegers(value, &bounds.First, &bounds.Last)
+	return bounds, err
 }
 
-// commitRanges commits batch with the durable part of retained. The caller holds h.writerMutex.
-func (h *History) commitRanges(batch disk.Batch, retained eventlog.Ranges) error {
-	value := disk.AppendIntegers(nil, h.writer.durableHeight+1, h.writer.durableHeight)
-	for _, heights := range retained.Intersect(eventlog.HeightRange{Last: h.writer.durableHeight}) {
-		value = disk.AppendIntegers(value, heights.First, heights.Last)
-	}
-	batch.Set(disk.TableHistoryRanges.EncodeKey(), value)
+// commitBounds commits batch with the durable bounds. The caller holds h.writerMutex.
+func (h *History) commitBounds(batch disk.Batch) error {
+	batch.Set(disk.TableHistoryBounds.EncodeKey(), disk.AppendIntegers(nil, h.getBounds().First, h.writer.durableHeight))
 	return h.disk.Commit(batch)
+}
+
+func (h *History) getBounds() eventlog.HeightRange {
+	h.queueMutex.Lock()
+	defer h.queueMutex.Unlock()
+	return h.bounds
 }
 
 // GetRanges returns exactly the heights that the history has, and the height that the next Append follows.
 func (h *History) GetRanges() (retained eventlog.Ranges, lastHeight uint64) {
 	h.queueMutex.Lock()
-	defer h.queueMutex.Unlock()
-	return h.retained, h.lastHeight
+	bounds := h.bounds
+	queued := eventlog.HeightRange{First: bounds.Last + 1 - uint64(len(h.queued)), Last: bounds.Last}
+	h.queueMutex.Unlock()
+	// A block enters the archive before it leaves the queue or the old files, so the archive is read last.
+	retained = h.oldEvents.GetRanges().Union(queued)
+	return retained.Merge(h.archive.GetSignedRanges()).Intersect(bounds), bounds.Last
 }
 
 func (h *History) getRetained() eventlog.Ranges {
@@ -52,31 +51,24 @@ func (h *History) getRetained() eventlog.Ranges {
 	return retained
 }
 
-// removeHeights waits for running queries, which then cannot miss a height that they report as searched.
-func (h *History) removeHeights(heights eventlog.HeightRange) {
-	h.removalMutex.Lock()
-	defer h.removalMutex.Unlock()
-	h.queueMutex.Lock()
-	defer h.queueMutex.Unlock()
-	h.retained = h.retained.Subtract(heights)
-	h.directories.Clear() // Fill would store these heights at other offsets.
-}
-
-// Prune commits batch together with the removal of heights, below which nothing is retained.
-func (h *History) Prune(batch disk.Batch, heights eventlog.HeightRange) error {
+// Prune commits batch together with the removal of the heights below firstHeight. It deletes whole segments.
+func (h *History) Prune(batch disk.Batch, firstHeight uint64) error {
 	h.writerMutex.Lock()
 	defer h.writerMutex.Unlock()
-	heights.Last = min(heights.Last, h.writer.durableHeight)
-	h.removeHeights(heights)
-	batch.DeleteRange(disk.TableEventDirectory.EncodeKey(heights.First), disk.TableEventDirectory.EncodeKey(heights.Last+1))
-	// The commit comes first, so that a crash cannot leave a range that claims removed files.
-	if err := h.commitRanges(batch, h.getRetained()); err != nil {
+	firstHeight = max(min(firstHeight, h.writer.durableHeight+1), h.getBounds().First)
+	// This waits for running queries, which then cannot miss a height that they report as searched.
+	h.removalMutex.Lock()
+	h.queueMutex.Lock()
+	h.bounds.First = firstHeight
+	h.queueMutex.Unlock()
+	h.removalMutex.Unlock()
+	if err := h.commitBounds(batch); err != nil {
 		return err
 	}
-	h.writer.files = slices.DeleteFunc(h.writer.files, func(file eventFile) bool {
-		return file.maxHeight <= heights.Last && h.disk.RemoveFile(file.id.formatFileName()) == nil
-	})
-	return cmp.Or(h.disk.Err(), h.index.Prune(heights.Last+1))
+	return cmp.Or(
+		h.changeArchive(func() error { return h.archive.DropBelow(firstHeight) }),
+		h.oldEvents.Remove(eventlog.HeightRange{Last: firstHeight - 1}),
+		h.index.Prune(firstHeight))
 }
 
 // SkipTo commits batch together with a gap up to and including height. It removes nothing.
@@ -88,42 +80,47 @@ func (h *History) SkipTo(batch disk.Batch, height uint64) error {
 	defer h.writerMutex.Unlock()
 	h.writer.writtenHeight = height
 	h.writer.durableHeight = height
-	if err := h.commitRanges(batch, h.getRetained()); err != nil {
+	if err := h.commitBounds(batch); err != nil {
 		return err
 	}
 	h.queueMutex.Lock()
 	defer h.queueMutex.Unlock()
-	h.lastHeight = height
+	h.bounds.Last = height
 	return nil
 }
 
-// Fill commits batch together with the events of consecutive blocks from firstHeight, all within a gap.
-// Lookups search them after the next RepairIndex.
-func (h *History) Fill(batch disk.Batch, firstHeight uint64, blocks [][]protocol.EncodedEvent) error {
-	heights := eventlog.HeightRange{First: firstHeight, Last: firstHeight + uint64(len(blocks)) - 1}
+// Block is a verified block of a gap.
+type Block struct {
+	Height       uint64
+	SignedHeader []byte
+	Events       []protocol.EncodedEvent
+}
+
+// Fill durably adds consecutive blocks, all within a gap, after it has committed batch. Lookups search them after the
+// next RepairIndex.
+func (h *History) Fill(batch disk.Batch, blocks []Block) error {
+	heights := eventlog.HeightRange{First: blocks[0].Height, Last: blocks[len(blocks)-1].Height}
 	if retained, lastHeight := h.GetRanges(); heights.Last > lastHeight || len(retained.Intersect(heights)) > 0 {
 		return fmt.Errorf("heights %d to %d are not within a gap of the history, which has %s", heights.First, heights.Last, retained)
 	}
-	// An existing file of this name has only heights of the gap, so nothing refers to it.
-	id := fileID{heights.First, heights.Last}
-	file, err := h.disk.CreateRecordFile(id.formatFileName())
-	if err != nil {
+	if err := h.IncludeHeight(batch, heights.First); err != nil {
 		return err
 	}
-	for index, events := range blocks {
-		appendBlock(file, id, batch, firstHeight+uint64(index), events)
+	for _, block := range blocks {
+		if err := h.appendToArchive(block.Height, block.SignedHeader, block.Events); err != nil {
+			return err
+		}
 	}
-	if err := file.Close(); err != nil {
-		return err
-	}
+	return h.changeArchive(h.archive.Sync)
+}
+
+// IncludeHeight commits batch, and undoes the pruning from height on, so that what the archive has or gets there is retained.
+// A longer retention needs that.
+func (h *History) IncludeHeight(batch disk.Batch, height uint64) error {
 	h.writerMutex.Lock()
 	defer h.writerMutex.Unlock()
-	if err := h.commitRanges(batch, h.getRetained().Union(heights)); err != nil {
-		return err
-	}
-	h.writer.files = append(h.writer.files, eventFile{id, heights.Last})
 	h.queueMutex.Lock()
-	defer h.queueMutex.Unlock()
-	h.retained = h.retained.Union(heights)
-	return nil
+	h.bounds.First = min(h.bounds.First, height)
+	h.queueMutex.Unlock()
+	return h.commitBounds(batch)
 }

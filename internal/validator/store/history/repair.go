@@ -1,80 +1,52 @@
 package history
 
 import (
-	"cmp"
 	"errors"
-	"slices"
 
+	"github.com/proofrelay/proofrelay/internal/archive/layout"
 	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/fileio/disk"
 	"github.com/proofrelay/proofrelay/internal/validator/store/keyindex"
 )
 
-// probesPerPass spreads the check of all event files over many blocks, since a disk may be slow.
+// probesPerPass spreads the check of all segments over many blocks, since a disk may be slow.
 const probesPerPass = 4
 
-// listProbeHeights returns the last retained height that each file can hold, and the one before the
-// file. Whichever file is truncated or missing, it then holds the last event of one of those heights.
-func listProbeHeights(files []eventFile, retained eventlog.Ranges) (heights []uint64) {
-	for _, r := range retained {
-		heights = append(heights, r.Last)
-	}
-	for _, file := range files {
-		heights = append(heights, file.maxHeight, file.id.firstHeight-1)
-	}
-	slices.Sort(heights)
-	return slices.DeleteFunc(slices.Compact(heights), func(height uint64) bool { return !retained.Contains(height) })
-}
-
 // RemoveDamaged turns unreadable heights into a gap, which Fill can close, and returns them. It examines
-// the file in which a read last failed, after reading the ends of a few files that existed at Open.
+// the segments in which a read has failed, after reading the ends of a few that existed at Open.
 func (h *History) RemoveDamaged() (damaged eventlog.Ranges, err error) {
-	for range probesPerPass {
-		if last := len(h.probeHeights) - 1; last >= 0 && h.suspectHeight.Load() == 0 {
-			if block, err := h.openBlock(h.probeHeights[last]); err == nil && len(block.events) > 0 {
-				_, _ = block.readBodies(len(block.events) - 1) // A failure sets suspectHeight.
-			}
-			h.probeHeights = h.probeHeights[:last]
-		}
+	for count := 0; count < probesPerPass && len(h.unprobed) > 0; count++ {
+		height := h.unprobed[len(h.unprobed)-1].Last
+		h.archive.ProbeSegment(height)
+		h.unprobed = h.unprobed.Subtract(layout.GetSegmentHeights(height))
 	}
-	suspectHeight := h.suspectHeight.Load()
-	if suspectHeight == 0 {
-		return nil, nil
-	}
-	defer h.suspectHeight.Store(0)
-	// The writer must not continue in a file that may be damaged.
-	if err := h.Sync(); err != nil {
+	if err := h.disk.Err(); err != nil {
 		return nil, err
 	}
-	damaged = h.findDamagedHeights(suspectHeight)
-	h.writerMutex.Lock()
-	defer h.writerMutex.Unlock()
-	for _, heights := range damaged {
-		h.removeHeights(heights)
-	}
-	return damaged, h.commitRanges(h.disk.NewBatch(), h.getRetained())
+	damaged, err = h.archive.RemoveDamaged()
+	return damaged, h.convertReadError(0, err)
 }
 
-// findDamagedHeights reads every block in the file that holds suspectHeight.
-func (h *History) findDamagedHeights(suspectHeight uint64) (damaged eventlog.Ranges) {
-	suspect, err := h.openBlock(suspectHeight)
+// MigrateOldEvents moves some heights from the event files of an earlier release to the archive. It returns those that
+// were unreadable and are now a gap, and whether any height remains.
+func (h *History) MigrateOldEvents() (damaged eventlog.Ranges, hasMore bool, err error) {
+	if len(h.oldEvents.GetRanges()) == 0 || h.disk.Err() != nil {
+		return nil, false, nil
+	}
+	exported, damaged, err := h.oldEvents.Export(h.archive, func(height uint64) ([]byte, error) {
+		header, err := h.readHeader(height)
+		if errors.Is(err, disk.ErrNotFound) {
+			err = disk.ErrCorrupt
+		}
+		return header, err
+	})
 	if err != nil {
-		return nil
+		return nil, false, h.convertReadError(exported.Last, err)
 	}
-	lastHeight := cmp.Or(suspect.file.lastHeight, suspect.file.firstHeight+maxUnflushedBlocks)
-	for height := suspect.file.firstHeight; height <= lastHeight; height++ {
-		block, err := h.openBlock(height)
-		if err != nil || block.file != suspect.file {
-			continue
-		}
-		for eventIndex := range block.events {
-			if _, err := block.readBodies(eventIndex); errors.Is(err, disk.ErrCorrupt) {
-				damaged = damaged.Union(eventlog.HeightRange{First: height, Last: height})
-				break
-			}
-		}
-	}
-	return damaged
+	h.removalMutex.Lock()
+	defer h.removalMutex.Unlock()
+	err = h.oldEvents.Remove(exported)
+	return damaged, len(h.oldEvents.GetRanges()) > 0, err
 }
 
 // RepairIndex computes one run for the newest retained heights that the index does not cover: those of

@@ -3,24 +3,20 @@ package history
 import (
 	"slices"
 
-	"github.com/proofrelay/proofrelay/internal/fileio/disk"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// The writer flushes at the first of these limits. They bound the memory of the index, the size of
-// an event file (the unit of pruning), and the number of in-memory slices that a lookup searches.
+// The writer flushes at the first of these limits. They bound the memory of the index, and the number of in-memory
+// slices that a lookup searches.
 const (
 	maxUnflushedEntries = 1 << 20
-	maxUnflushedBytes   = 128 << 20
 	maxUnflushedBlocks  = 1024
 )
 
 type writerState struct {
-	durableHeight uint64
-	writtenHeight uint64
-	// file holds the heights above durableHeight. It is nil if there are none.
-	file                *disk.RecordWriter
+	durableHeight       uint64
+	writtenHeight       uint64
 	unflushedEntryCount int
-	files               []eventFile
 }
 
 func (h *History) runWriter() {
@@ -37,56 +33,64 @@ func (h *History) runWriter() {
 
 func (h *History) writeBlock(block *queuedBlock) error {
 	entries, err := block.appendIndexEntries(nil)
+	h.writerMutex.Lock()
+	defer h.writerMutex.Unlock()
+	if err = h.disk.RecordFailure(err); err == nil {
+		h.index.Add(block.height, entries)
+	}
+	// Lookups do not wait for the compression that follows: they read the block from the queue.
+	close(block.indexed)
 	if err != nil {
 		return err
 	}
-	h.writerMutex.Lock()
-	defer h.writerMutex.Unlock()
-	if err := h.writeEvents(block); err != nil {
+	header, err := h.readHeader(block.height)
+	if err == nil {
+		err = h.appendToArchive(block.height, header, block.encodedEvents)
+	}
+	if err != nil {
 		return err
 	}
-	h.index.Add(block.height, entries)
 	writer := &h.writer
 	writer.writtenHeight = block.height
 	writer.unflushedEntryCount += len(entries)
-	if writer.unflushedEntryCount >= maxUnflushedEntries || writer.file.Size() >= maxUnflushedBytes ||
-		writer.writtenHeight-writer.durableHeight >= maxUnflushedBlocks {
+	if writer.unflushedEntryCount >= maxUnflushedEntries || writer.writtenHeight-writer.durableHeight >= maxUnflushedBlocks {
 		return h.flushWrittenBlocks()
 	}
 	return nil
 }
 
-func (h *History) writeEvents(block *queuedBlock) (err error) {
-	id := fileID{firstHeight: h.writer.durableHeight + 1}
-	if h.writer.file == nil {
-		if h.writer.file, err = h.disk.CreateRecordFile(id.formatFileName()); err != nil {
-			return err
+func (h *History) appendToArchive(height uint64, header []byte, events []protocol.EncodedEvent) error {
+	return h.changeArchive(func() error {
+		if firstHeight := h.accumulatorFirstHeight.Load(); firstHeight != 0 {
+			if err := h.archive.SetFirstHeight(firstHeight); err != nil {
+				return err
+			}
 		}
-	}
-	batch := h.disk.NewBatch()
-	appendBlock(h.writer.file, id, batch, block.height, block.queuedEvents)
-	if err := h.writer.file.Flush(); err != nil {
+		return h.archive.AppendEncoded(height, header, events)
+	})
+}
+
+// changeArchive makes the archive's write errors sticky, as those of the rest of the directory are.
+func (h *History) changeArchive(change func() error) error {
+	if err := h.disk.Err(); err != nil {
 		return err
 	}
-	return h.disk.CommitUnsynced(batch)
+	return h.disk.RecordFailure(change())
 }
 
 // flushWrittenBlocks makes the written blocks durable. The caller holds h.writerMutex.
 func (h *History) flushWrittenBlocks() error {
 	writer := &h.writer
-	if writer.file == nil {
+	if writer.writtenHeight == writer.durableHeight {
 		return h.disk.Err()
 	}
-	file := writer.file
-	writer.file = nil
-	writer.unflushedEntryCount = 0
-	if err := file.Close(); err != nil {
+	if err := h.changeArchive(h.archive.Sync); err != nil {
 		return err
 	}
 	if err := h.disk.RecordFailure(h.index.Flush()); err != nil {
 		return err
 	}
-	writer.files = append(writer.files, eventFile{fileID{firstHeight: writer.durableHeight + 1}, writer.writtenHeight})
+	writer.unflushedEntryCount = 0
 	writer.durableHeight = writer.writtenHeight
-	return h.commitRanges(h.disk.NewBatch(), h.getRetained())
+	return h.commitBounds(h.disk.NewBatch())
 }

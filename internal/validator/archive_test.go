@@ -1,0 +1,94 @@
+package validator_test
+
+import (
+	"bytes"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/internal/archive"
+	"github.com/proofrelay/proofrelay/internal/archive/layout"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+func (n *testNode) getArchiveDirectory() string {
+	return filepath.Join(n.config.DataDirectory, "ledger", "archive")
+}
+
+func (n *testNode) getArchiveURL() string {
+	return "http://" + n.config.APIAddress + archive.EndpointPath
+}
+
+func TestValidatorsThatAllLostTheirHistoryRepairItFromOneMirror(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, defaultCluster)
+	paymentHeight := c.executeOperation(&protocol.Send{Payment: newPayment()})
+	lastHeight := c.nodes[0].getHeight()
+	waitForHeight(lastHeight+3, c.nodes...)
+	stopNodes(c.nodes...)
+	mirrorDirectory := filepath.Join(t.TempDir(), "mirror")
+	require.NoError(t, os.CopyFS(mirrorDirectory, os.DirFS(c.nodes[0].getArchiveDirectory())))
+	mirror := httptest.NewServer(http.FileServer(http.Dir(mirrorDirectory)))
+	defer mirror.Close()
+	forged := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = writer.Write(make([]byte, 4096)) }))
+	defer forged.Close()
+	for _, node := range c.nodes {
+		require.NoError(t, os.RemoveAll(node.getArchiveDirectory()))
+	}
+	// The others get the history from this one.
+	c.nodes[3].config.Archives = []string{forged.URL, mirror.URL}
+	startNodes(c.nodes...)
+	waitForLog(c.nodes[3], "fetched missing history from archives")
+	for _, node := range c.nodes {
+		require.Eventually(t, func() bool { return node.searchesHeight(1) && node.searchesHeight(paymentHeight) }, waitTimeout, pollInterval)
+		anchor, err := c.ledger.GetArchiveAnchor(t.Context())
+		require.NoError(t, err)
+		check := archive.Check{Options: c.ledger.BuildArchiveOptions(), Subject: archive.NewHTTPSource(node.getArchiveURL(), http.DefaultClient), Anchor: anchor}
+		check.Options.CheckCommit, check.Heights.Last = c.ledger.CheckArchivedCommit, lastHeight
+		report, err := check.Run(t.Context())
+		require.NoError(t, err)
+		require.Empty(t, report.Faults)
+		require.Equal(t, lastHeight, report.BlockCount)
+	}
+}
+
+func TestRetentionDeletesASegmentOnlyOnceAnArchiveServesIt(t *testing.T) {
+	t.Parallel()
+	c := createCluster(t, clusterOptions{validatorCount: 1, spareCount: 2, blockInterval: 100 * time.Millisecond})
+	source, confirmed, unconfirmed := c.nodes[0], c.nodes[1], c.nodes[2]
+	segmentName := layout.Blocks.FormatSegmentName(1, layout.SealedSuffix)
+	var requestCount atomic.Int64
+	// This mirror lists the segment, but serves it without its last byte.
+	truncating := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		directory := source.getArchiveDirectory()
+		if content, err := os.ReadFile(filepath.Join(directory, segmentName)); err == nil && request.URL.Path == "/"+segmentName {
+			requestCount.Add(1)
+			http.ServeContent(writer, request, "", time.Time{}, bytes.NewReader(content[:len(content)-1]))
+		} else {
+			http.FileServer(http.Dir(directory)).ServeHTTP(writer, request)
+		}
+	}))
+	defer truncating.Close()
+	for node, url := range map[*testNode]string{confirmed: source.getArchiveURL(), unconfirmed: truncating.URL} {
+		node.config.AllowHistoryLoss = false
+		node.config.HistoryRetention.Duration = time.Second
+		node.config.Archives = []string{url}
+	}
+	startNodes(c.nodes...)
+	hasSegment := func(node *testNode) bool {
+		_, err := os.Stat(filepath.Join(node.getArchiveDirectory(), segmentName))
+		return err == nil
+	}
+	waitForLog(confirmed, "verified old history at the archives")
+	require.Eventually(t, func() bool { return !hasSegment(confirmed) }, waitTimeout, pollInterval)
+	require.False(t, confirmed.searchesHeight(1))
+	waitForLog(unconfirmed, "history is kept beyond history_retention")
+	require.NotZero(t, requestCount.Load())
+	require.True(t, hasSegment(unconfirmed) && unconfirmed.searchesHeight(1))
+}
