@@ -94,10 +94,13 @@ func (n *oldNetwork) upgradeLedgerFrom(ledgerID string, version protocol.Version
 }
 
 // upgradeLedger activates the next version as operators do.
-func (n *oldNetwork) upgradeLedger(ledgerID string) {
+func (n *oldNetwork) upgradeLedger(ledgerID string) { n.executeProposal(ledgerID, "upgrade") }
+
+// executeProposal proposes, approves and submits action, which may have flags. It returns the proposal's path.
+func (n *oldNetwork) executeProposal(ledgerID, action string) (proposal string) {
 	directory := n.t.TempDir()
-	proposal := directory + "/upgrade.toml"
-	n.runCommand("governance propose upgrade --ledger " + ledgerID + " --output " + proposal)
+	proposal = directory + "/proposal.toml"
+	n.runCommand("governance propose " + action + " --ledger " + ledgerID + " --output " + proposal)
 	submission := "governance submit " + proposal
 	// Both ledgers have equally many validators, and all but one of four approve.
 	for index := range min(3, len(n.ListProcesses(devnet.RoleValidator))/2) {
@@ -107,6 +110,7 @@ func (n *oldNetwork) upgradeLedger(ledgerID string) {
 		submission += " " + approval
 	}
 	n.runCommand(submission)
+	return proposal
 }
 
 func (n *oldNetwork) requireVersionCount(version protocol.Version, expectedCount int) {
