@@ -66,7 +66,7 @@ func (l *Ledger) GetBalances(ctx context.Context, address protocol.Address) (_ B
 	if err != nil {
 		return Balances{}, err
 	}
-	if len(latest.value) > 0 && latest.endpoint.IsGateway() && l.findProvenParameters(ctx) == nil {
+	if len(latest.value) > 0 && latest.endpoint.IsGateway() && l.findDenomNames(ctx) == nil {
 		l.proveParametersAt(ctx, latest.endpoint)
 	}
 	return l.nameBalances(ctx, latest.header, latest.value)
@@ -77,7 +77,7 @@ func (l *Ledger) nameBalances(
 	ctx context.Context, header *lightclient.Header, proven []lightclient.Balance,
 ) (_ Balances, err error) {
 	balances := Balances{Height: header.Height()}
-	parameters := l.findProvenParameters(ctx)
+	parameters := l.findDenomNames(ctx)
 	if parameters == nil && header.Trailer.Version() == protocol.Version1 {
 		parameters = l.config.buildParameters()
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/internal/trust"
+	"github.com/proofrelay/proofrelay/internal/waitrule"
 )
 
 const (
@@ -96,6 +97,11 @@ func collectQuorum[T any](
 	requestsCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	query := endpoints.Request[*Endpoint, T]{Timing: smallRequestTiming}
+	if action == awaitSerialQuorum {
+		// Gateways are slowest while they push a block's results, and the handshakes of hedges would prolong that.
+		schedules := waitrule.Config{Source: l.schedule, Destination: l.counterparty.schedule}
+		query.HedgeDelay = max(query.HedgeDelay, schedules.ComputeBurstRemainder(start))
+	}
 	query.InitialCount = l.countAwaitedAnswers(action)
 	query.Send = limitDials(l, query.InitialCount, send)
 	if l.overloadBackoff.IsFailing() {

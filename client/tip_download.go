@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"connectrpc.com/connect"
 
@@ -129,12 +130,15 @@ func (l *Ledger) downloadGatewayTip(
 	return nil, connect.NewWireError(connect.CodeUnavailable, fmt.Errorf("the gateway is not current on ledger %s", l.ID()))
 }
 
-// findProvenParameters returns confirmed parameters of any age, or nil. Those of a proven tip that served only for
-// signing become confirmed with the validator set.
-func (l *Ledger) findProvenParameters(ctx context.Context) *protocol.LedgerParameters {
-	cached := l.tipCache.latest.Load()
-	if cached != nil && cached.purpose == forSigning && cached.tip.header != nil &&
-		l.confirmHeader(ctx, cached.tip.endpoint, cached.tip.header, getReuseCutoff()) == nil {
+// findDenomNames returns parameters of any age whose denoms have the right names, or nil. Those of a tip that served
+// only for signing count once its header is confirmed. Without a header, they count if the network file lists the same
+// names in the same order as the quorum of operators.
+func (l *Ledger) findDenomNames(ctx context.Context) *protocol.LedgerParameters {
+	hasSameName := func(signed protocol.DenomParameters, listed Denom) bool { return signed.Name == listed.Name }
+	switch cached := l.tipCache.latest.Load(); {
+	case cached == nil || cached.purpose != forSigning:
+	case cached.tip.header == nil && slices.EqualFunc(cached.tip.value.Denoms, l.config.Denoms, hasSameName),
+		cached.tip.header != nil && l.confirmHeader(ctx, cached.tip.endpoint, cached.tip.header, getReuseCutoff()) == nil:
 		return cached.tip.value
 	}
 	return l.tipCache.provenParameters.Load()

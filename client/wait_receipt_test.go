@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -105,14 +106,40 @@ func listInvalidConfirmations() map[string]func(*confirmationInputs) {
 	}
 }
 
-func TestWalletWithKeysMakesFourRequestsOnOneConnection(t *testing.T) {
+func TestWalletWithKeysMakesThreeRequestsOnOneConnection(t *testing.T) {
 	transfer := recordTransfer(t)
 	synctest.Test(t, func(t *testing.T) {
 		g := newKeyedGateways(transfer, gatewayBehavior{})
 		require.Equal(t, creditedTime, g.payReceiver(t, g.openWallet(t)))
+		require.Equal(t, []string{"GetTips", "WatchTransaction", "GetBalances"}, g.listRequests())
+		require.Equal(t, 1, g.dialCount)
+	})
+}
+
+func TestDenomsThatTheNetworkFileLacksNeedAProof(t *testing.T) {
+	transfer := recordTransfer(t)
+	slices.Reverse(transfer.config.Ledgers[1].Denoms)
+	synctest.Test(t, func(t *testing.T) {
+		g := newKeyedGateways(transfer, gatewayBehavior{})
+		g.payReceiver(t, g.openWallet(t))
 		require.Equal(t, []string{"GetTips", "WatchTransaction", "GetBalances", "GetTips"}, g.listRequests())
 		require.Equal(t, 1, g.dialCount)
 	})
+}
+
+func TestSlowGatewayIsNotHedgedWhileItPushesResults(t *testing.T) {
+	transfer := recordTransfer(t)
+	// The wallet starts 1 s after a slot of Osprey, or 4 s later.
+	for delay, expectedDuration := range map[time.Duration]time.Duration{0: 2 * time.Second, 4 * time.Second: 500 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			g := newKeyedGateways(transfer, gatewayBehavior{isPaused: true})
+			source := g.openWallet(t)
+			time.Sleep(delay)
+			_, err := source.SignTransfer(t.Context(), senderKey, newTransferRequest())
+			require.NoError(t, err)
+			require.Equal(t, walletStart+delay+expectedDuration+2*roundTripTime, g.getOffset())
+		})
+	}
 }
 
 func TestOnlineWalletWithKeysHasOneConnection(t *testing.T) {
@@ -126,7 +153,7 @@ func TestOnlineWalletWithKeysHasOneConnection(t *testing.T) {
 	})
 }
 
-func TestDroppingGatewayWithInvalidReceiptCostsNoSlot(t *testing.T) {
+func TestDroppingGatewayWithInvalidReceiptDoesNotDelayTheCredit(t *testing.T) {
 	transfer := recordTransfer(t)
 	cases := listInvalidConfirmations()
 	cases["withheld"] = func(i *confirmationInputs) { i.delay = time.Hour }
@@ -138,8 +165,9 @@ func TestDroppingGatewayWithInvalidReceiptCostsNoSlot(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				g := newKeyedGateways(transfer, gatewayBehavior{dropsSubmissions: true, alterReceipt: alter})
+				g.blockDelay = 8 * time.Second // Kestrel's last slot before the credit.
 				require.Equal(t, creditedTime, g.payReceiver(t, g.openWallet(t)))
-				require.Equal(t, []string{"GetTips", "WatchTransaction", "WatchTransaction", "GetTips", "GetBalances", "GetTips"}, g.listRequests())
+				require.Equal(t, []string{"GetTips", "WatchTransaction", "WatchTransaction", "GetTips", "GetBalances"}, g.listRequests())
 				require.Equal(t, 2, g.dialCount)
 			})
 		})
@@ -180,7 +208,7 @@ func TestConfirmationWithoutAChallengeGivesNoResult(t *testing.T) {
 func TestReceiptExpiresRelativeToItsChallenge(t *testing.T) {
 	transfer := recordTransfer(t)
 	// The challenge is drawn 40 ms after walletStart, and its receipt arrives after 160 ms.
-	for age, expectedRequestCount := range map[time.Duration]int{0: 4, 100 * time.Millisecond: 5} {
+	for age, expectedRequestCount := range map[time.Duration]int{0: 3, 100 * time.Millisecond: 4} {
 		synctest.Test(t, func(t *testing.T) {
 			g := newKeyedGateways(transfer, gatewayBehavior{})
 			source := g.openWallet(t)

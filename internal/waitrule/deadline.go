@@ -14,6 +14,8 @@ const (
 	minReceiptTimeout = 350 * time.Millisecond
 	// maxReceiptTimeout keeps the connections of the probes about as evenly spaced as the submissions.
 	maxReceiptTimeout = 2 * time.Second
+	// maxDeferredReceiptTimeout replaces it if only the credit matters. It outlasts the bursts of both ledgers' results.
+	maxDeferredReceiptTimeout = 4 * time.Second
 	// slackDivisor spreads the deadlines of one block's wallets over a quarter of the time in which they arrived.
 	slackDivisor = 4
 )
@@ -85,8 +87,26 @@ func (c *Config) computeCopyTime(startTime time.Time) time.Time {
 	}
 	// Two thirds of the time until the slot are left for the probe and its handshakes. The timeout is no shorter,
 	// because each receipt that is merely late adds a connection to gateways that are already slow.
-	untilSlot := GetNextSlotTime(c.Source, startTime.Add(minReceiptTimeout)).Sub(startTime)
-	return startTime.Add(min(max(untilSlot/3, minReceiptTimeout), maxReceiptTimeout))
+	slotTime, maxTimeout := GetNextSlotTime(c.Source, startTime.Add(minReceiptTimeout)), maxReceiptTimeout
+	if c.DefersSaved {
+		// Any slot before that of the credit is early enough.
+		lastSlotTime := c.Source.GetSlotTime(c.Source.GetSlot(GetNextSlotTime(c.Destination, slotTime).Add(-time.Millisecond)))
+		if !startTime.Before(c.Source.GenesisTime) {
+			slotTime = selectLater(slotTime, lastSlotTime)
+		}
+		maxTimeout = maxDeferredReceiptTimeout
+	}
+	return startTime.Add(min(max(slotTime.Sub(startTime)/3, minReceiptTimeout), maxTimeout))
+}
+
+// ComputeBurstRemainder returns for how long after now the gateways may still be pushing the results of the slower
+// ledger's block. Its own credits come first, and those of the transfers that it saved follow one faster block later.
+// A delay by that much costs a new transfer no slot of the slower ledger.
+func (c *Config) ComputeBurstRemainder(now time.Time) time.Duration {
+	slower := c.getSlowerSchedule()
+	fasterInterval := min(c.Source.BlockInterval, c.Destination.BlockInterval)
+	sinceSlot := slower.BlockInterval - GetNextSlotTime(slower, now).Sub(now)
+	return max(min(fasterInterval+time.Second, slower.BlockInterval/4)-sinceSlot, 0)
 }
 
 // getSchedule returns that of the ledger whose block ends stage.

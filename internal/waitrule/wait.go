@@ -85,6 +85,9 @@ func NewWait(config Config, now time.Time, stage Stage, blockTime time.Time) *Wa
 	if stage == AwaitingInclusion {
 		w.copyTime = config.computeCopyTime(now)
 	}
+	if stage == AwaitingInclusion && config.DefersSaved {
+		w.deadline = config.computeDeadline(stage, now, selectLater(now, w.copyTime.Add(-submissionLeadTime)))
+	}
 	return w
 }
 
