@@ -228,6 +228,7 @@ func runServices(ctx context.Context, listener net.Listener, options Options, mi
 		group.Go(func() error { return relayServer.Serve(ctx, relayListener, relayHandler) })
 	}
 	routes.startTask(func(ctx context.Context) { gctuner.Run(ctx, func() bool { return ledgers.CheckCurrent() == nil }) })
+	routes.startTask(gctuner.ReleaseWhenQuiet)
 	if metricsListener != nil {
 		group.Go(func() error {
 			return telemetry.ServeMetrics(ctx, metricsListener, options.Registry, ledgers.CheckCurrent)
