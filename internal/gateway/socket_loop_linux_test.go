@@ -3,6 +3,7 @@ package gateway
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"crypto/tls"
 	"io"
 	"net"
@@ -12,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gobwas/ws"
 	"github.com/stretchr/testify/require"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
@@ -89,4 +91,44 @@ func TestPlainRequestToTheTLSPortGetsAnExplanation(t *testing.T) {
 	require.NoError(t, err)
 	response, _ := io.ReadAll(connection)
 	require.Contains(t, string(response), "HTTP request to an HTTPS server")
+}
+
+// slowConnection writes one byte at a time once isSlow is set, so the gateway parks it within each TLS record.
+type slowConnection struct {
+	net.Conn
+	isSlow bool
+}
+
+func (c *slowConnection) Write(data []byte) (int, error) {
+	if !c.isSlow {
+		return c.Conn.Write(data)
+	}
+	for index := range data {
+		if _, err := c.Conn.Write(data[index : index+1]); err != nil {
+			return index, err
+		}
+		time.Sleep(time.Millisecond)
+	}
+	return len(data), nil
+}
+
+func TestSocketThatIsParkedWithinATLSRecordLosesNoInput(t *testing.T) {
+	t.Parallel()
+	g := startTLSGateway(t)
+	var slow *slowConnection
+	dialer := ws.Dialer{TLSConfig: g.tlsConfig, NetDial: func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := new(net.Dialer).DialContext(ctx, network, address)
+		slow = &slowConnection{Conn: connection}
+		return slow, err
+	}}
+	connection, _, _, err := dialer.Dial(newTestContext(t), "ws"+strings.TrimPrefix(g.url, "http")+"/v1/wallet")
+	require.NoError(t, err)
+	defer connection.Close()
+	require.NoError(t, connection.SetDeadline(time.Now().Add(testTimeout)))
+	slow.isSlow = true
+	socket := &testSocket{Conn: connection, t: t, reader: connection}
+	for requestID := range uint32(3) {
+		socket.sendRequest(newTipsRequest(requestID))
+		require.Equal(t, requestID, socket.readResponse().GetRequestId())
+	}
 }

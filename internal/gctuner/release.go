@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// A process is quiet if it allocates less than quietBytes in quietInterval, which is longer than a block.
-	quietInterval = 15 * time.Second
-	quietBytes    = 32 << 20
+	// A process is quiet if it allocates less than quietBytes in quietInterval.
+	quietInterval = 5 * time.Second
+	quietBytes    = 16 << 20
 	// minGarbageBytes is the allocation that justifies another collection.
 	minGarbageBytes = 64 << 20
 )

@@ -56,6 +56,7 @@ func (c *connection) serveInput() {
 	}()
 	err := c.readFrames()
 	if isParked = err == nil; isParked {
+		releaseTLSBuffers(c.outbox.connection)
 		c.outbox.polled.Park(c.serveInput)
 		return
 	}

@@ -122,7 +122,7 @@ func (h *Handler) openSocket(writer http.ResponseWriter, request *http.Request, 
 	case err != nil || buffers.Reader.Buffered() > 0 || !h.connections.addConnection(c):
 		closeConnection()
 	case s.outbox.polled != nil:
-		s.outbox.polled.Park(c.serveInput)
+		s.outbox.polled.StartTask(c.serveInput)
 	default:
 		// A waiting wallet then keeps neither the stack of its TLS handshake nor the buffers of net/http.
 		go c.serveInput()
