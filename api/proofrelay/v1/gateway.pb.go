@@ -533,7 +533,8 @@ type OperatorConfirmation struct {
 	PublicKey []byte                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	// The operator's clock, in Unix milliseconds.
 	TimeMs uint64 `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	// As GetTips returns them with omit_proofs.
+	// As GetTips returns them with omit_proofs. For an empty batch, a ledger on which the operator is not current has a tip
+	// with only ledger_id and height, if over a third of its validators respond that they are not ready. That shows a stall.
 	Tips          []*LedgerTip `protobuf:"bytes,3,rep,name=tips,proto3" json:"tips,omitempty"`
 	Signature     []byte       `protobuf:"bytes,4,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -674,7 +675,8 @@ type WatchTransactionRequest struct {
 	// Asks the gateway to explain the wait if the watch is still running after this long. The gateway then sends the
 	// transaction's state, whatever known_state is, unless it has sent it, and a WaitEvidence. It renews the evidence before
 	// that expires, but evidence of the source only if it shows a stall. With 0, it answers at once. A known_state of SAVED,
-	// with a transaction, defers SAVED until then, provided that the watch has sent a receipt.
+	// with a transaction, defers SAVED until then, provided that the watch has sent a receipt. Once such a watch has started,
+	// it continues while the gateway has lost a ledger.
 	ExplainAfterMs *uint32 `protobuf:"varint,11,opt,name=explain_after_ms,json=explainAfterMs,proto3,oneof" json:"explain_after_ms,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

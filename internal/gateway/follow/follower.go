@@ -75,6 +75,7 @@ type Follower struct {
 	Options
 	pool       *endpoints.Pool[*client.Endpoint]
 	reports    *reportTable
+	halt       haltDetector
 	metrics    metrics
 	logLimiter rate.Sometimes
 	// initialHeight is the index's latest height at the start.

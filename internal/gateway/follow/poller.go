@@ -42,6 +42,7 @@ func (f *Follower) runPoller(ctx context.Context, group *errgroup.Group) {
 		for isOnTime := true; isOnTime; {
 			height, err := f.pollEndpoint(ctx, endpoint)
 			if err != nil {
+				f.halt.recordFailure(endpoint, err)
 				f.pool.Suspend(endpoint, err)
 				_ = poll.Sleep(ctx, failureDelay)
 				break

@@ -52,6 +52,9 @@ type peer struct {
 type Gateway interface {
 	// ListClaimedTips returns the tips without proofs.
 	ListClaimedTips() []*proofrelayv1.LedgerTip
+	// AppendHaltedTips adds the height of each halted ledger that claimed lacks. Such a tip names no validator set, and is
+	// signed only for an empty batch, so it can show a stall and nothing else.
+	AppendHaltedTips(claimed []*proofrelayv1.LedgerTip) []*proofrelayv1.LedgerTip
 	// ComputeRenewalDelay returns the time until the next confirmations of the tips are needed.
 	ComputeRenewalDelay() time.Duration
 	// AnnounceConfirmations is called after GetTipConfirmations has changed.
@@ -216,7 +219,7 @@ func (o *Operator) collectConfirmations(
 		if !isValid || signer.Index != receiver.operatorIndex || slices.ContainsFunc(ownTips, isUnsupported) {
 			return nil, errUnusableConfirmation
 		}
-		if len(submissions) == 0 && !supportsEvidence(confirmation, ownTips, requestTime) {
+		if len(submissions) == 0 && !supportsEvidence(confirmation, gateway.AppendHaltedTips(ownTips), requestTime) {
 			o.peers.Demote(receiver)
 		}
 		return confirmation, nil
@@ -241,7 +244,8 @@ func supportsEvidence(confirmation *trust.Confirmation, ownTips []*proofrelayv1.
 	signedTime := time.UnixMilli(int64(confirmation.GetTimeMs()))
 	differs := func(own *proofrelayv1.LedgerTip) bool {
 		signed := trust.FindTip(confirmation.GetTips(), own.GetLedgerId())
-		return signed.GetHeight() > own.GetHeight() || (own.GetParametersHash() != nil && !bytes.Equal(signed.GetParametersHash(), own.GetParametersHash()))
+		return signed == nil || signed.GetHeight() > own.GetHeight() ||
+			(own.GetParametersHash() != nil && !bytes.Equal(signed.GetParametersHash(), own.GetParametersHash()))
 	}
 	return requestTime.Sub(signedTime) < maxClockError && time.Until(signedTime) < maxClockError && !slices.ContainsFunc(ownTips, differs)
 }

@@ -21,6 +21,7 @@ func TestOnlyAMatchingConfirmationSupportsEvidence(t *testing.T) {
 			"":                 func(*trust.Confirmation) {},
 			"slow clock":       func(signed *trust.Confirmation) { signed.TimeMs -= 1000 },
 			"fast clock":       func(signed *trust.Confirmation) { signed.TimeMs += 1000 },
+			"no tip":           func(signed *trust.Confirmation) { signed.Tips = nil },
 			"later block":      func(signed *trust.Confirmation) { signed.Tips[0].Height++ },
 			"other parameters": func(signed *trust.Confirmation) { signed.Tips[0].ParametersHash = nil },
 		} {

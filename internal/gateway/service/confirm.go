@@ -13,6 +13,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/apiserver/caller"
 	"github.com/proofrelay/proofrelay/internal/gateway/mirror"
 	"github.com/proofrelay/proofrelay/internal/gateway/operator"
+	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/internal/waitrule"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -45,7 +46,11 @@ func (g *Gateway) ConfirmSubmissions(
 			}
 		}
 	}
-	confirmation := g.Operator.SignBatch(request.Msg.GetSubmissions(), g.ListClaimedTips())
+	tips := g.ListClaimedTips()
+	if len(request.Msg.GetSubmissions()) == 0 {
+		tips = g.AppendHaltedTips(tips)
+	}
+	confirmation := g.Operator.SignBatch(request.Msg.GetSubmissions(), tips)
 	return connect.NewResponse(&proofrelayv1.ConfirmSubmissionsResponse{Confirmation: confirmation}), nil
 }
 
@@ -98,6 +103,16 @@ func (g *Gateway) ListClaimedTips() (tips []*proofrelayv1.LedgerTip) {
 		}
 	}
 	return tips
+}
+
+// AppendHaltedTips implements operator.Gateway.
+func (g *Gateway) AppendHaltedTips(claimed []*proofrelayv1.LedgerTip) []*proofrelayv1.LedgerTip {
+	for _, ledger := range g.ledgers {
+		if height := ledger.Source.GetTipHeight(); height > 0 && trust.FindTip(claimed, ledger.ID()) == nil && ledger.Follower.IsHalted() {
+			claimed = append(claimed, &proofrelayv1.LedgerTip{LedgerId: ledger.ID(), Height: height})
+		}
+	}
+	return claimed
 }
 
 // ComputeRenewalDelay implements operator.Gateway.

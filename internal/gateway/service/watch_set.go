@@ -72,7 +72,9 @@ func (g *Gateway) checkWatches(watches []*Watch) {
 	// A gateway that lags because it is saturated keeps its watches, since they would saturate the next one.
 	toleratesLag := g.capacity.IsSaturated()
 	for _, w := range watches {
-		w.applyStep(func() error { return w.checkProgress(getLagError, toleratesLag) })
+		// A wallet that expects evidence asks others once it gets none. If the ledger is down, they are no better, and this
+		// watch pushes the result without a further request.
+		w.applyStep(func() error { return w.checkProgress(getLagError, toleratesLag || w.explanation != nil) })
 	}
 }
 

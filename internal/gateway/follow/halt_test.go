@@ -1,0 +1,32 @@
+package follow
+
+import (
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/client"
+)
+
+func TestOnlyRecentResponsesOfOverAThirdShowAHalt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const validatorCount = 6
+		var detector haltDetector
+		notReady := connect.NewWireError(connect.CodeUnavailable, errors.New("not ready"))
+		repeated := new(client.Endpoint)
+		for range validatorCount {
+			detector.recordFailure(new(client.Endpoint), connect.NewError(connect.CodeUnavailable, errors.New("connection refused")))
+			detector.recordFailure(repeated, notReady)
+		}
+		detector.recordFailure(new(client.Endpoint), notReady)
+		require.False(t, detector.isHalted(validatorCount))
+		detector.recordFailure(new(client.Endpoint), notReady)
+		require.True(t, detector.isHalted(validatorCount))
+		time.Sleep(refusalLifetime)
+		require.False(t, detector.isHalted(validatorCount))
+	})
+}
