@@ -283,6 +283,20 @@ func TestServerWithoutRangeRequestsIsNamed(t *testing.T) {
 	require.ErrorContains(t, err, "ignores the Range header")
 }
 
+func TestMirrorCannotRedirectTheReader(t *testing.T) {
+	var requestCount atomic.Int64
+	target := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { requestCount.Add(1) }))
+	defer target.Close()
+	mirror := httptest.NewServer(http.RedirectHandler(target.URL, http.StatusFound))
+	defer mirror.Close()
+	source, err := archive.ParseSource(strings.Replace(mirror.URL, "//", "//user:secret@", 1), mirror.Client())
+	require.NoError(t, err)
+	_, err = source.ReadRange(t.Context(), layout.ManifestName, 0, 1)
+	require.ErrorContains(t, err, "HTTP status 302")
+	require.Zero(t, requestCount.Load())
+	require.Equal(t, mirror.URL, source.String())
+}
+
 func TestProveBlockNeedsOneRequestPerStoredLevel(t *testing.T) {
 	const blockCount = 4096 + 64 + 7
 	h := buildHistory(archivetest.Options{ActivationHeight: 3}, blockCount)

@@ -7,7 +7,6 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
-	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -40,7 +39,10 @@ func ParseSource(location string, client *http.Client) (Source, error) {
 	if err != nil {
 		return nil, err
 	}
-	return NewHTTPSource(parsed.Text, parsed.Authenticate(client)), nil
+	// A redirect would let a mirror aim requests at hosts in the reader's private network.
+	direct := *parsed.Authenticate(client)
+	direct.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	return NewHTTPSource(parsed.Text, &direct), nil
 }
 
 type directorySource string
@@ -79,17 +81,12 @@ type httpSource struct {
 	client  Doer
 }
 
-// NewHTTPSource returns the source whose files are below baseURL.
+// NewHTTPSource returns the source whose files are below baseURL, which has no credentials.
 func NewHTTPSource(baseURL string, client Doer) Source {
 	return httpSource{baseURL: strings.TrimRight(baseURL, "/"), client: client}
 }
 
-func (s httpSource) String() string {
-	if parsed, err := url.Parse(s.baseURL); err == nil {
-		return parsed.Redacted()
-	}
-	return s.baseURL
-}
+func (s httpSource) String() string { return s.baseURL }
 
 func (s httpSource) ReadRange(ctx context.Context, name string, offset, size int64) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, s.baseURL+"/"+name, nil)

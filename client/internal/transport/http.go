@@ -23,6 +23,8 @@ const (
 	maxFrameSize = 1 << 20
 	// maxResponseHeaderSize replaces the 10 MiB that net/http accepts.
 	maxResponseHeaderSize = 64 << 10
+	// maxIdleConnections lets the concurrent requests of an archive scan reuse their HTTP/1.1 connections.
+	maxIdleConnections = 16
 )
 
 type httpVersion int
@@ -95,11 +97,13 @@ func (t *HTTP) sendRequest(request *http.Request) (*http.Response, error) {
 
 // selectVersion returns the version for request. isTentative means that the server may not support it.
 func (t *HTTP) selectVersion(request *http.Request) (version httpVersion, isTentative bool) {
+	// Any web server can mirror an archive, and few support HTTP/2 without TLS.
+	isArchiveRequest := request.Header.Get("Range") != ""
 	switch {
-	case request.URL.Scheme == "http" && t.usesProxy(request):
+	case request.URL.Scheme == "http" && (isArchiveRequest || t.usesProxy(request)):
 		// A proxy forwards such a request itself, instead of opening a tunnel.
 		return versionHTTP1, false
-	case !t.hasGateways:
+	case !t.hasGateways && !isArchiveRequest:
 		return versionHTTP2, false
 	case request.URL.Scheme == "https":
 		return versionNegotiated, false
@@ -144,6 +148,7 @@ func (t *HTTP) newTransport(version httpVersion) *http.Transport {
 		TLSHandshakeTimeout:    connectionTimeout,
 		DisableCompression:     true,
 		MaxResponseHeaderBytes: maxResponseHeaderSize,
+		MaxIdleConnsPerHost:    maxIdleConnections,
 		Protocols:              new(http.Protocols),
 		HTTP2: &http.HTTP2Config{
 			SendPingTimeout:  pingInterval,

@@ -194,7 +194,10 @@ func (s *Store) appendBlock(height uint64, encodedHeader []byte, events []protoc
 		return s.appendBlock(height, encodedHeader, events, entriesHashes)
 	}
 	defer s.writeMutex.Unlock()
-	return s.blocks.appendRecord(height, record)
+	if err := s.blocks.appendRecord(height, record); err != nil || s.blocks.partials[layout.GetSegmentHeights(height).First] != nil {
+		return err
+	}
+	return s.syncFiles() // The manifest in a copy of the directory then lists every sealed segment.
 }
 
 // PutCopiedBatch durably stores a batch from before protocol version 4 whose block is lost, for the settlements that name it.

@@ -63,6 +63,9 @@ func EncodeRecord(height uint64, header []byte, events []protocol.EncodedEvent, 
 		byteCount += len(event.Body)
 	}
 	bodies := bytes.NewBuffer(make([]byte, 0, byteCount))
+	// Most events are hashes and addresses, which compress by a fifth for more CPU time than the rest of storing them takes.
+	// After the first event of a kind that does not shrink to half, the block's others of that kind are therefore stored as they are.
+	var isIncompressible [math.MaxUint8 + 1]bool
 	for index, info := range eventlog.DescribeEvents(events) {
 		body := events[index].Body
 		if len(body) == 0 || len(body) > MaxBodySize {
@@ -74,8 +77,15 @@ func EncodeRecord(height uint64, header []byte, events []protocol.EncodedEvent, 
 		} else if event, err := protocol.DecodeEvent(info.Kind, body); err == nil {
 			entriesHash = protocol.HashEventEntries(event)
 		}
+		storedSize := len(body)
+		if len(body) < minCompressedBodySize || isIncompressible[info.Kind] {
+			bodies.Write(body)
+		} else {
+			storedSize = appendCompressed(bodies, body)
+			isIncompressible[info.Kind] = storedSize > len(body)/2
+		}
 		head = append(append(append(head, byte(info.Kind)), info.BodyHash[:]...), entriesHash[:]...)
-		head = protocol.AppendUvarint(protocol.AppendUvarint(head, info.BodySize), uint64(appendBody(bodies, body)))
+		head = protocol.AppendUvarint(protocol.AppendUvarint(head, info.BodySize), uint64(storedSize))
 		head = protocol.AppendBatchID(head, info.BatchID)
 	}
 	head = binary.BigEndian.AppendUint32(head, crc32.Checksum(head, checksumTable))
@@ -90,23 +100,20 @@ var compressors = sync.Pool{New: func() any {
 	return compressor
 }}
 
-// appendBody appends body, compressed if that makes it shorter, and returns the appended size.
-func appendBody(bodies *bytes.Buffer, body []byte) int {
+// appendCompressed appends body, compressed if that makes it shorter, and returns the appended size.
+func appendCompressed(bodies *bytes.Buffer, body []byte) int {
 	start := bodies.Len()
-	if len(body) >= minCompressedBodySize {
-		compressor := compressors.Get().(*flate.Writer)
-		compressor.Reset(bodies)
-		_, _ = compressor.Write(body) // A bytes.Buffer returns no error.
-		_ = compressor.Close()
-		compressor.Reset(nil)
-		compressors.Put(compressor)
-		if size := bodies.Len() - start; size < len(body) {
-			return size
-		}
+	compressor := compressors.Get().(*flate.Writer)
+	compressor.Reset(bodies)
+	_, _ = compressor.Write(body) // A bytes.Buffer returns no error.
+	_ = compressor.Close()
+	compressor.Reset(nil)
+	compressors.Put(compressor)
+	if bodies.Len()-start >= len(body) {
 		bodies.Truncate(start)
+		bodies.Write(body)
 	}
-	bodies.Write(body)
-	return len(body)
+	return bodies.Len() - start
 }
 
 // DecodeHead parses the head of the record of height at extent. The result does not alias encoded.

@@ -1,0 +1,138 @@
+package archive_test
+
+import (
+	"io/fs"
+	"net/http/httptest"
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/internal/archive"
+	"github.com/proofrelay/proofrelay/internal/archive/archivestore"
+	"github.com/proofrelay/proofrelay/internal/archive/archivetest"
+	"github.com/proofrelay/proofrelay/internal/eventlog"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// Each block of these loads has both ledgers' events of its transfers. With a block every 6 s they are 23 and 10,000 transfers/s.
+var benchmarkLoads = map[string]struct{ transfersPerBlock, blockCount int }{"low": {138, 4096}, "peak": {60_000, 16}}
+
+func readCPUTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+func (h history) writeDirectory(b *testing.B) (store *archivestore.Store, directory string) {
+	directory = b.TempDir()
+	store, err := archivestore.Open(vfs.Default, directory, h.Identity)
+	require.NoError(b, err)
+	require.NoError(b, store.SetFirstHeight(1))
+	for _, block := range h.blocks {
+		require.NoError(b, store.AppendEncoded(block.Header.Height(), block.Header.Encode(), block.Events))
+	}
+	require.NoError(b, store.Sync())
+	return store, directory
+}
+
+func BenchmarkAppend(b *testing.B) {
+	for name, load := range benchmarkLoads {
+		b.Run(name, func(b *testing.B) {
+			h := buildHistory(archivetest.Options{ActivationHeight: 1, TransfersPerBlock: load.transfersPerBlock}, load.blockCount)
+			transferCount := float64(load.transfersPerBlock * load.blockCount)
+			var directory string
+			startTime := readCPUTime(b)
+			for b.Loop() {
+				_, directory = h.writeDirectory(b)
+			}
+			b.ReportMetric(float64(readCPUTime(b)-startTime)/float64(b.N)/transferCount, "cpu-ns/transfer")
+			var byteCount int64
+			require.NoError(b, filepath.Walk(directory, func(_ string, info fs.FileInfo, err error) error {
+				byteCount += info.Size()
+				return err
+			}))
+			b.ReportMetric(float64(byteCount)/transferCount, "B/transfer")
+		})
+	}
+}
+
+func BenchmarkScan(b *testing.B) {
+	for name, load := range benchmarkLoads {
+		b.Run(name, func(b *testing.B) {
+			h := buildHistory(archivetest.Options{ActivationHeight: 1, TransfersPerBlock: load.transfersPerBlock}, load.blockCount)
+			_, directory := h.writeDirectory(b)
+			heights := eventlog.HeightRange{First: 1, Last: uint64(load.blockCount)}
+			startTime := readCPUTime(b)
+			for b.Loop() {
+				reader := h.newReader(archive.NewDirectorySource(directory))
+				require.NoError(b, reader.ScanBlocks(b.Context(), h.Anchor, heights, protocol.ListEventKinds(), func(*archive.Block) error { return nil }))
+			}
+			transferCount := float64(b.N * load.transfersPerBlock * load.blockCount)
+			b.ReportMetric(float64(readCPUTime(b)-startTime)/transferCount, "cpu-ns/transfer")
+			b.ReportMetric(transferCount/b.Elapsed().Seconds(), "transfers/s")
+		})
+	}
+}
+
+// BenchmarkProveTransfer reads what the proof of one inclusion needs from a block of 60,000 transfers, and builds its paths.
+func BenchmarkProveTransfer(b *testing.B) {
+	load := benchmarkLoads["peak"]
+	h := buildHistory(archivetest.Options{ActivationHeight: 1, TransfersPerBlock: load.transfersPerBlock}, load.blockCount)
+	_, directory := h.writeDirectory(b)
+	for b.Loop() {
+		store, err := archivestore.Open(vfs.Default, directory, h.Identity)
+		require.NoError(b, err)
+		head, err := store.GetHead(3)
+		require.NoError(b, err)
+		bodies, err := store.ReadEventBodies(3, []int{40, 41})
+		require.NoError(b, err)
+		included, err := protocol.DecodeEvent(protocol.EventTransactionsIncluded, bodies[0])
+		require.NoError(b, err)
+		event, err := protocol.DecodeEvent(protocol.EventBatchSent, bodies[1])
+		require.NoError(b, err)
+		sent := event.(*protocol.BatchSent)
+		packets, err := sent.Batch.BuildPacketTree(sent.Packets)
+		require.NoError(b, err)
+		packets.ProveLeaf(7)
+		protocol.BuildEntryTree(included).ProveLeaf(7)
+		protocol.NewMerkleTree(head.EntriesHashes).BuildPath(40)
+	}
+}
+
+// BenchmarkProveBlock gets the path of an old block over HTTP, with empty caches.
+func BenchmarkProveBlock(b *testing.B) {
+	for name, blockCount := range map[string]int{"43,000 blocks": 43_000, "430,000 blocks": 430_000} {
+		b.Run(name, func(b *testing.B) {
+			chain := archivetest.NewChain(archivetest.Options{ActivationHeight: 1})
+			store, err := archivestore.Open(vfs.NewMem(), "archive", chain.Identity)
+			require.NoError(b, err)
+			require.NoError(b, store.SetFirstHeight(1))
+			leaf := protocol.BlockLeaf{Height: 1000}
+			for range blockCount {
+				block := chain.AppendBlock()
+				if block.Header.Height() == leaf.Height {
+					leaf.BlockHash = block.Header.Hash()
+				}
+				require.NoError(b, store.Append(block))
+				require.NoError(b, store.DropBelow(block.Header.Height()))
+			}
+			server := httptest.NewServer(store)
+			defer server.Close()
+			var requestCount, byteCount atomic.Int64
+			var path protocol.MerklePath
+			for b.Loop() {
+				source := countTraffic(archive.NewHTTPSource(server.URL, server.Client()), &requestCount, &byteCount)
+				path, err = history{Chain: chain}.newReader(source).ProveBlock(b.Context(), chain.Anchor, leaf)
+				require.NoError(b, err)
+			}
+			b.ReportMetric(float64(requestCount.Load())/float64(b.N), "requests")
+			b.ReportMetric(float64(byteCount.Load())/float64(b.N), "B-read")
+			b.ReportMetric(float64(len(path.Encode())), "B-path")
+		})
+	}
+}
