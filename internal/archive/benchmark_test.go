@@ -28,7 +28,7 @@ func readCPUTime(b *testing.B) time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-func (h history) writeDirectory(b *testing.B) (store *archivestore.Store, directory string) {
+func (h history) writeDirectory(b *testing.B) (directory string) {
 	directory = b.TempDir()
 	store, err := archivestore.Open(vfs.Default, directory, h.Identity)
 	require.NoError(b, err)
@@ -37,7 +37,7 @@ func (h history) writeDirectory(b *testing.B) (store *archivestore.Store, direct
 		require.NoError(b, store.AppendEncoded(block.Header.Height(), block.Header.Encode(), block.Events))
 	}
 	require.NoError(b, store.Sync())
-	return store, directory
+	return directory
 }
 
 func BenchmarkAppend(b *testing.B) {
@@ -48,7 +48,7 @@ func BenchmarkAppend(b *testing.B) {
 			var directory string
 			startTime := readCPUTime(b)
 			for b.Loop() {
-				_, directory = h.writeDirectory(b)
+				directory = h.writeDirectory(b)
 			}
 			b.ReportMetric(float64(readCPUTime(b)-startTime)/float64(b.N)/transferCount, "cpu-ns/transfer")
 			var byteCount int64
@@ -65,7 +65,7 @@ func BenchmarkScan(b *testing.B) {
 	for name, load := range benchmarkLoads {
 		b.Run(name, func(b *testing.B) {
 			h := buildHistory(archivetest.Options{ActivationHeight: 1, TransfersPerBlock: load.transfersPerBlock}, load.blockCount)
-			_, directory := h.writeDirectory(b)
+			directory := h.writeDirectory(b)
 			heights := eventlog.HeightRange{First: 1, Last: uint64(load.blockCount)}
 			startTime := readCPUTime(b)
 			for b.Loop() {
@@ -83,7 +83,7 @@ func BenchmarkScan(b *testing.B) {
 func BenchmarkProveTransfer(b *testing.B) {
 	load := benchmarkLoads["peak"]
 	h := buildHistory(archivetest.Options{ActivationHeight: 1, TransfersPerBlock: load.transfersPerBlock}, load.blockCount)
-	_, directory := h.writeDirectory(b)
+	directory := h.writeDirectory(b)
 	for b.Loop() {
 		store, err := archivestore.Open(vfs.Default, directory, h.Identity)
 		require.NoError(b, err)

@@ -35,6 +35,8 @@ import (
 var (
 	// ErrNotStored reports a height that the store does not have.
 	ErrNotStored = errors.New("not in the archive")
+	// ErrOtherLedger reports a directory that holds the blocks of another ledger or network.
+	ErrOtherLedger = errors.New("the directory was not created from the genesis that is configured")
 	// ErrDamaged reports a stored file that fails a check. RemoveDamaged then examines it.
 	ErrDamaged = layout.ErrMalformed
 )
@@ -70,18 +72,26 @@ func (s *Store) recoverFiles() (err error) {
 		return err
 	}
 	// A lost or damaged manifest is written again, and SetFirstHeight then recomputes the hashes.
+	var mismatchErr error
 	if manifest := new(layout.Manifest); json.Unmarshal(encoded, manifest) == nil {
-		if err := manifest.Check(s.identity); err != nil {
-			return err
+		if mismatchErr = manifest.Check(s.identity); manifest.FormatVersion != layout.FormatVersion {
+			return mismatchErr
+		} else if mismatchErr == nil {
+			s.firstHeight.Store(manifest.AccumulatorFirstHeight)
+			s.writtenManifest = encoded
 		}
-		s.firstHeight.Store(manifest.AccumulatorFirstHeight)
-		s.writtenManifest = encoded
 	}
 	if s.blocks, err = openSeries(s.files, layout.Blocks); err != nil {
 		return err
 	}
 	if s.commits, err = openSeries(s.files, layout.Commits); err != nil {
 		return err
+	}
+	// A start with the wrong genesis may have written the manifest, so the blocks decide.
+	if stored := s.GetRanges(); mismatchErr != nil && len(stored) > 0 {
+		if header, err := s.GetHeader(stored[len(stored)-1].Last); err != nil || header.VerifyContent(s.identity) != nil {
+			return fmt.Errorf("%w: %w", ErrOtherLedger, mismatchErr)
+		}
 	}
 	return s.Sync()
 }

@@ -105,6 +105,7 @@ func TestPowerLossWhileSealingKeepsEverySyncedBlock(t *testing.T) {
 	reference := appendBlocks(t, openStore(t, vfs.NewMem()), blocks)
 	for name, ordered := range listAppendOrders() {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			memory := vfs.NewCrashableMem()
 			random := rand.New(rand.NewPCG(1, 2))
 			var synced eventlog.Ranges
@@ -239,8 +240,14 @@ func TestDroppedSegmentsLeaveTheirHashes(t *testing.T) {
 
 func TestArchiveOfAnotherLedgerOrFormatIsRefused(t *testing.T) {
 	memory := vfs.NewMem()
-	manifest := string(readFile(t, openStore(t, memory), layout.ManifestName))
-	_, err := archivestore.Open(memory, "archive", protocol.LedgerIdentity{LedgerID: "osprey"})
+	other := protocol.LedgerIdentity{LedgerID: "osprey"}
+	_, err := archivestore.Open(memory, "archive", other)
+	require.NoError(t, err)
+	store := appendBlocks(t, openStore(t, memory), blocks[:1]) // An archive without blocks belongs to no ledger yet.
+	require.NoError(t, store.Close())
+	manifest := string(readFile(t, store, layout.ManifestName))
+	_, err = archivestore.Open(memory, "archive", other)
+	require.ErrorIs(t, err, archivestore.ErrOtherLedger)
 	require.ErrorContains(t, err, `holds ledger "kestrel"`)
 	writeFile(t, memory, layout.ManifestName, []byte(strings.Replace(manifest, `"format_version":1`, `"format_version":2`, 1)))
 	_, err = archivestore.Open(memory, "archive", chain.Identity)

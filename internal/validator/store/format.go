@@ -7,6 +7,7 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/proofrelay/proofrelay/internal/archive/archivestore"
 	"github.com/proofrelay/proofrelay/internal/archive/layout"
 	"github.com/proofrelay/proofrelay/internal/fileio/disk"
 	"github.com/proofrelay/proofrelay/internal/migrate/eventfiles"
@@ -49,7 +50,7 @@ func containsDataFiles(filesystem vfs.FS, directory string) bool {
 func (s *Store) AddRecoveryStep(err error) error {
 	errno, isSystemError := errors.AsType[syscall.Errno](err)
 	switch {
-	case err == nil || errors.Is(err, errUnknownFormat):
+	case err == nil || errors.Is(err, errUnknownFormat) || errors.Is(err, archivestore.ErrOtherLedger):
 		return err
 	case errno == syscall.EAGAIN:
 		return fmt.Errorf("%w; stop the other process that uses %s", err, s.directory)
