@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/bench/customer"
@@ -74,7 +75,7 @@ func (m *measurement) startWallets(ctx context.Context) error {
 	}, m.countWalletConnections())
 	ctx, cancel := context.WithTimeout(ctx, preparationTimeout)
 	defer cancel()
-	return m.wallets.Synchronize(ctx)
+	return m.wallets.Synchronize(ctx, time.Now())
 }
 
 // countWalletConnections returns the most connections that the wallets of one transfer can have open.

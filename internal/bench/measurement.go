@@ -128,7 +128,7 @@ func (m *measurement) startObservers(ctx context.Context, abort context.CancelCa
 	m.tracker = tracker.New(&m.violations, m.isOnlySender, slices.Collect(maps.Keys(reserved))...)
 	m.wallets = wallet.NewPool(m.tracker, abort)
 	m.follower.AddConsumer(func(ctx context.Context, block *follower.ObservedBlock) error {
-		if err := m.wallets.Synchronize(ctx); err != nil {
+		if err := m.wallets.Synchronize(ctx, block.SeenAt); err != nil {
 			return err
 		}
 		return m.tracker.ConsumeBlock(ctx, block)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/proofrelay/proofrelay/internal/bench/subprocess"
@@ -32,6 +33,9 @@ type Pool struct {
 	// abort ends the run after a worker has failed.
 	abort     func(error)
 	receivers sync.WaitGroup
+
+	// synchronizedUntil is a time at which barriers were sent that all workers have answered, or nil.
+	synchronizedUntil atomic.Pointer[time.Time]
 
 	mutex  sync.Mutex
 	config Config
@@ -201,8 +205,14 @@ func (p *Pool) handleResponse(worker *workerProcess, message *response) {
 	worker.barriers = worker.barriers[1:]
 }
 
-// Synchronize returns once the tracker knows every signature that a wallet made before the call.
-func (p *Pool) Synchronize(ctx context.Context) error {
+// Synchronize returns once the tracker knows every signature that a wallet made before instant, which must not be in the
+// future. A saturated worker can take longer than a block interval to answer. One answer therefore serves all blocks that
+// arrived before its request, or else the tracker would fall ever further behind.
+func (p *Pool) Synchronize(ctx context.Context, instant time.Time) error {
+	if until := p.synchronizedUntil.Load(); until != nil && instant.Before(*until) {
+		return nil
+	}
+	requestTime := time.Now()
 	for _, barrier := range p.sendBarriers() {
 		select {
 		case <-barrier:
@@ -210,6 +220,7 @@ func (p *Pool) Synchronize(ctx context.Context) error {
 			return context.Cause(ctx)
 		}
 	}
+	p.synchronizedUntil.Store(&requestTime)
 	return nil
 }
 
@@ -227,7 +238,7 @@ func (p *Pool) sendBarriers() (barriers []<-chan struct{}) {
 
 // Stop ends all workers, with the wallets that still run. Their traffic counts too.
 func (p *Pool) Stop(ctx context.Context) Statistics {
-	_ = p.Synchronize(ctx) // It fails only in an aborted run, whose report states the cause.
+	_ = p.Synchronize(ctx, time.Now()) // It fails only in an aborted run, whose report states the cause.
 	p.mutex.Lock()
 	p.isStopped = true
 	p.statistics.ProcessCount = len(p.workers)

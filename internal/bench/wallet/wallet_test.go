@@ -1,13 +1,17 @@
 package wallet
 
 import (
+	"context"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/internal/bench/dialer"
+	"github.com/proofrelay/proofrelay/internal/bench/subprocess"
 	"github.com/proofrelay/proofrelay/internal/bench/tracker"
 	"github.com/proofrelay/proofrelay/internal/genesis/networkfile"
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
@@ -38,4 +42,20 @@ func TestEachOnlineWalletHasItsOwnIndexInAWorker(t *testing.T) {
 		counts[workerIndex]++
 	}
 	require.Equal(t, []int{3 * jobsPerWrite, 2*jobsPerWrite + 5, 2 * jobsPerWrite}, counts)
+}
+
+func TestOneBarrierServesEveryBlockThatPrecededIt(t *testing.T) {
+	pool := NewPool(nil, nil)
+	arrivalTime := time.Now().Add(-time.Second)
+	require.NoError(t, pool.Synchronize(t.Context(), arrivalTime))
+
+	input, output := io.Pipe()
+	defer input.Close()
+	silent := &subprocess.Child[request, response]{Stream: subprocess.NewStream[request, response](input, output)}
+	defer silent.Close()
+	pool.workers = []*workerProcess{{child: silent}}
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.NoError(t, pool.Synchronize(ended, arrivalTime))
+	require.ErrorIs(t, pool.Synchronize(ended, time.Now()), context.Canceled, "a later block must wait for the worker")
 }
