@@ -118,6 +118,8 @@ type gatewayBehavior struct {
 	claimsOldHeights   bool
 	// alterEvidence changes what the gateway sends, if fakeGateways.stallEvidence is set.
 	alterEvidence func(*proofrelayv1.WaitEvidence, *confirmationInputs)
+	// haltedTip, if set, replaces the tip of Osprey.
+	haltedTip *proofrelayv1.LedgerTip
 	// retractsInclusion sends `pending` after `saved`.
 	retractsInclusion bool
 	// falseUpdate ends each watch, which submits nothing.

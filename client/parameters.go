@@ -202,9 +202,15 @@ func (l *Ledger) querySigningTip(ctx context.Context, purpose tipPurpose) (tip s
 	requestProof := l.newSigningTipRequest(cutoff)
 	requestClaim := l.newClaimRequest(cutoff)
 	prover := l.pool.ListInOrder(nil)[0]
+	var halt atomic.Pointer[haltedError]
 	send := func(ctx context.Context, endpoint *Endpoint) (signingTip, error) {
 		if purpose == forSigning && endpoint.IsGateway() {
-			return l.requestConfirmedTip(ctx, endpoint, cutoff)
+			tip, err := l.requestConfirmedTip(ctx, endpoint, cutoff)
+			if reported, isHalted := errors.AsType[*haltedError](err); isHalted {
+				halt.Store(reported)
+				return signingTip{hasRelayedQuorum: true}, nil
+			}
+			return tip, err
 		}
 		if endpoint == prover {
 			return requestProof(ctx, endpoint)
@@ -226,6 +232,9 @@ func (l *Ledger) querySigningTip(ctx context.Context, purpose tipPurpose) (tip s
 		}
 		return action
 	})
+	if reported := halt.Load(); reported != nil {
+		return reported.tip, forSigning, reported
+	}
 	if action == stopWaiting {
 		return tip, forSigning, nil
 	}

@@ -118,6 +118,7 @@ func (l *Ledger) downloadGatewayTip(
 		return nil, err
 	}
 	confirmations := l.verifyTipConfirmations(answer.GetConfirmations())
+	l.counterparty.cacheHalt(l.counterparty.findHalt(ctx, gateway.sibling, answer, confirmations))
 	if other := trust.FindTip(answer.GetTips(), l.counterparty.ID()); other != nil {
 		gateway.sibling.prefetchedTip.Store(&tipAnswer{LedgerTip: other, requestTime: requestTime, confirmations: confirmations})
 		if !query.GetOmitProofs() {
@@ -126,6 +127,9 @@ func (l *Ledger) downloadGatewayTip(
 	}
 	if tip := trust.FindTip(answer.GetTips(), l.ID()); tip != nil {
 		return &tipAnswer{LedgerTip: tip, requestTime: requestTime, confirmations: confirmations}, nil
+	}
+	if halt := l.findHalt(ctx, gateway, answer, confirmations); halt != nil {
+		return nil, halt
 	}
 	return nil, connect.NewWireError(connect.CodeUnavailable, fmt.Errorf("the gateway is not current on ledger %s", l.ID()))
 }

@@ -85,6 +85,10 @@ func (s *fakeSocket) answerTipsRequest(query *proofrelayv1.GetTipsRequest, behav
 	default:
 		answer.Confirmations = s.buildConfirmationInputs(nil, behavior.alterTipConfirmation).signConfirmations()
 	}
+	if behavior.haltedTip != nil {
+		answer.Tips, answer.HaltedTips = answer.GetTips()[:1], []*proofrelayv1.LedgerTip{behavior.haltedTip}
+		return answer
+	}
 	for _, tip := range answer.GetTips() {
 		if s.hasKeys && query.GetAcceptConfirmations() {
 			tip.Header, tip.ParametersProof = nil, nil

@@ -188,7 +188,11 @@ type GetTipsResponse struct {
 	// The answer to the request's challenge, if a quorum of operators has given one. It replaces confirmations. Its path
 	// leads from the leaf hash of the challenge to a root over many wallets' challenges. The operators have signed a batch
 	// of one submission, which has that root as its challenge, and neither a ledger nor a transaction.
-	Receipt       *SubmissionReceipt `protobuf:"bytes,3,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Receipt *SubmissionReceipt `protobuf:"bytes,3,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// With accept_confirmations: the last header and parameters of an omitted ledger, if over a third of its validators
+	// respond that they are not ready. It confirms no validator set. If confirmations report the same halt, a wallet can
+	// compute a timeout from it without asking other endpoints. Its header is never a slot index.
+	HaltedTips    []*LedgerTip `protobuf:"bytes,4,rep,name=halted_tips,json=haltedTips,proto3" json:"halted_tips,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -240,6 +244,13 @@ func (x *GetTipsResponse) GetConfirmations() []*OperatorConfirmation {
 func (x *GetTipsResponse) GetReceipt() *SubmissionReceipt {
 	if x != nil {
 		return x.Receipt
+	}
+	return nil
+}
+
+func (x *GetTipsResponse) GetHaltedTips() []*LedgerTip {
+	if x != nil {
+		return x.HaltedTips
 	}
 	return nil
 }
@@ -1696,11 +1707,13 @@ const file_proofrelay_v1_gateway_proto_rawDesc = "" +
 	"\x11upgrade_ledger_id\x18\x02 \x01(\tR\x0fupgradeLedgerId\x12&\n" +
 	"\x0fproof_ledger_id\x18\x03 \x01(\tR\rproofLedgerId\x12\x1c\n" +
 	"\tchallenge\x18\x04 \x01(\fR\tchallenge\x121\n" +
-	"\x14accept_confirmations\x18\x05 \x01(\bR\x13acceptConfirmations\"\xc6\x01\n" +
+	"\x14accept_confirmations\x18\x05 \x01(\bR\x13acceptConfirmations\"\x81\x02\n" +
 	"\x0fGetTipsResponse\x12,\n" +
 	"\x04tips\x18\x01 \x03(\v2\x18.proofrelay.v1.LedgerTipR\x04tips\x12I\n" +
 	"\rconfirmations\x18\x02 \x03(\v2#.proofrelay.v1.OperatorConfirmationR\rconfirmations\x12:\n" +
-	"\areceipt\x18\x03 \x01(\v2 .proofrelay.v1.SubmissionReceiptR\areceipt\"\x87\x03\n" +
+	"\areceipt\x18\x03 \x01(\v2 .proofrelay.v1.SubmissionReceiptR\areceipt\x129\n" +
+	"\vhalted_tips\x18\x04 \x03(\v2\x18.proofrelay.v1.LedgerTipR\n" +
+	"haltedTips\"\x87\x03\n" +
 	"\tLedgerTip\x12\x1b\n" +
 	"\tledger_id\x18\x01 \x01(\tR\bledgerId\x12\x16\n" +
 	"\x06header\x18\x02 \x01(\fR\x06header\x12\x1e\n" +
@@ -1891,41 +1904,42 @@ var file_proofrelay_v1_gateway_proto_depIdxs = []int32{
 	3,  // 0: proofrelay.v1.GetTipsResponse.tips:type_name -> proofrelay.v1.LedgerTip
 	7,  // 1: proofrelay.v1.GetTipsResponse.confirmations:type_name -> proofrelay.v1.OperatorConfirmation
 	8,  // 2: proofrelay.v1.GetTipsResponse.receipt:type_name -> proofrelay.v1.SubmissionReceipt
-	5,  // 3: proofrelay.v1.ConfirmSubmissionsRequest.submissions:type_name -> proofrelay.v1.ForwardedSubmission
-	7,  // 4: proofrelay.v1.ConfirmSubmissionsResponse.confirmation:type_name -> proofrelay.v1.OperatorConfirmation
-	3,  // 5: proofrelay.v1.OperatorConfirmation.tips:type_name -> proofrelay.v1.LedgerTip
-	7,  // 6: proofrelay.v1.SubmissionReceipt.confirmations:type_name -> proofrelay.v1.OperatorConfirmation
-	0,  // 7: proofrelay.v1.WatchTransactionRequest.until:type_name -> proofrelay.v1.TransactionState
-	0,  // 8: proofrelay.v1.WatchTransactionRequest.known_state:type_name -> proofrelay.v1.TransactionState
-	0,  // 9: proofrelay.v1.WatchTransactionResponse.state:type_name -> proofrelay.v1.TransactionState
-	21, // 10: proofrelay.v1.WatchTransactionResponse.rejection:type_name -> proofrelay.v1.Rejection
-	12, // 11: proofrelay.v1.WatchTransactionResponse.statements:type_name -> proofrelay.v1.NonInclusionStatement
-	8,  // 12: proofrelay.v1.WatchTransactionResponse.receipt:type_name -> proofrelay.v1.SubmissionReceipt
-	11, // 13: proofrelay.v1.WatchTransactionResponse.evidence:type_name -> proofrelay.v1.WaitEvidence
-	7,  // 14: proofrelay.v1.WaitEvidence.confirmations:type_name -> proofrelay.v1.OperatorConfirmation
-	22, // 15: proofrelay.v1.NonInclusionStatement.signature:type_name -> proofrelay.v1.NonInclusion
-	10, // 16: proofrelay.v1.GetTransferProofResponse.status:type_name -> proofrelay.v1.WatchTransactionResponse
-	17, // 17: proofrelay.v1.GetTransferProofResponse.coverage:type_name -> proofrelay.v1.LedgerCoverage
-	17, // 18: proofrelay.v1.GetCoverageResponse.ledgers:type_name -> proofrelay.v1.LedgerCoverage
-	23, // 19: proofrelay.v1.LedgerCoverage.ranges:type_name -> proofrelay.v1.HeightRange
-	20, // 20: proofrelay.v1.GetStatementResponse.rows:type_name -> proofrelay.v1.StatementRow
-	1,  // 21: proofrelay.v1.GatewayService.GetTips:input_type -> proofrelay.v1.GetTipsRequest
-	9,  // 22: proofrelay.v1.GatewayService.WatchTransaction:input_type -> proofrelay.v1.WatchTransactionRequest
-	13, // 23: proofrelay.v1.GatewayService.GetTransferProof:input_type -> proofrelay.v1.GetTransferProofRequest
-	18, // 24: proofrelay.v1.GatewayService.GetStatement:input_type -> proofrelay.v1.GetStatementRequest
-	15, // 25: proofrelay.v1.GatewayService.GetCoverage:input_type -> proofrelay.v1.GetCoverageRequest
-	4,  // 26: proofrelay.v1.GatewayService.ConfirmSubmissions:input_type -> proofrelay.v1.ConfirmSubmissionsRequest
-	2,  // 27: proofrelay.v1.GatewayService.GetTips:output_type -> proofrelay.v1.GetTipsResponse
-	10, // 28: proofrelay.v1.GatewayService.WatchTransaction:output_type -> proofrelay.v1.WatchTransactionResponse
-	14, // 29: proofrelay.v1.GatewayService.GetTransferProof:output_type -> proofrelay.v1.GetTransferProofResponse
-	19, // 30: proofrelay.v1.GatewayService.GetStatement:output_type -> proofrelay.v1.GetStatementResponse
-	16, // 31: proofrelay.v1.GatewayService.GetCoverage:output_type -> proofrelay.v1.GetCoverageResponse
-	6,  // 32: proofrelay.v1.GatewayService.ConfirmSubmissions:output_type -> proofrelay.v1.ConfirmSubmissionsResponse
-	27, // [27:33] is the sub-list for method output_type
-	21, // [21:27] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	3,  // 3: proofrelay.v1.GetTipsResponse.halted_tips:type_name -> proofrelay.v1.LedgerTip
+	5,  // 4: proofrelay.v1.ConfirmSubmissionsRequest.submissions:type_name -> proofrelay.v1.ForwardedSubmission
+	7,  // 5: proofrelay.v1.ConfirmSubmissionsResponse.confirmation:type_name -> proofrelay.v1.OperatorConfirmation
+	3,  // 6: proofrelay.v1.OperatorConfirmation.tips:type_name -> proofrelay.v1.LedgerTip
+	7,  // 7: proofrelay.v1.SubmissionReceipt.confirmations:type_name -> proofrelay.v1.OperatorConfirmation
+	0,  // 8: proofrelay.v1.WatchTransactionRequest.until:type_name -> proofrelay.v1.TransactionState
+	0,  // 9: proofrelay.v1.WatchTransactionRequest.known_state:type_name -> proofrelay.v1.TransactionState
+	0,  // 10: proofrelay.v1.WatchTransactionResponse.state:type_name -> proofrelay.v1.TransactionState
+	21, // 11: proofrelay.v1.WatchTransactionResponse.rejection:type_name -> proofrelay.v1.Rejection
+	12, // 12: proofrelay.v1.WatchTransactionResponse.statements:type_name -> proofrelay.v1.NonInclusionStatement
+	8,  // 13: proofrelay.v1.WatchTransactionResponse.receipt:type_name -> proofrelay.v1.SubmissionReceipt
+	11, // 14: proofrelay.v1.WatchTransactionResponse.evidence:type_name -> proofrelay.v1.WaitEvidence
+	7,  // 15: proofrelay.v1.WaitEvidence.confirmations:type_name -> proofrelay.v1.OperatorConfirmation
+	22, // 16: proofrelay.v1.NonInclusionStatement.signature:type_name -> proofrelay.v1.NonInclusion
+	10, // 17: proofrelay.v1.GetTransferProofResponse.status:type_name -> proofrelay.v1.WatchTransactionResponse
+	17, // 18: proofrelay.v1.GetTransferProofResponse.coverage:type_name -> proofrelay.v1.LedgerCoverage
+	17, // 19: proofrelay.v1.GetCoverageResponse.ledgers:type_name -> proofrelay.v1.LedgerCoverage
+	23, // 20: proofrelay.v1.LedgerCoverage.ranges:type_name -> proofrelay.v1.HeightRange
+	20, // 21: proofrelay.v1.GetStatementResponse.rows:type_name -> proofrelay.v1.StatementRow
+	1,  // 22: proofrelay.v1.GatewayService.GetTips:input_type -> proofrelay.v1.GetTipsRequest
+	9,  // 23: proofrelay.v1.GatewayService.WatchTransaction:input_type -> proofrelay.v1.WatchTransactionRequest
+	13, // 24: proofrelay.v1.GatewayService.GetTransferProof:input_type -> proofrelay.v1.GetTransferProofRequest
+	18, // 25: proofrelay.v1.GatewayService.GetStatement:input_type -> proofrelay.v1.GetStatementRequest
+	15, // 26: proofrelay.v1.GatewayService.GetCoverage:input_type -> proofrelay.v1.GetCoverageRequest
+	4,  // 27: proofrelay.v1.GatewayService.ConfirmSubmissions:input_type -> proofrelay.v1.ConfirmSubmissionsRequest
+	2,  // 28: proofrelay.v1.GatewayService.GetTips:output_type -> proofrelay.v1.GetTipsResponse
+	10, // 29: proofrelay.v1.GatewayService.WatchTransaction:output_type -> proofrelay.v1.WatchTransactionResponse
+	14, // 30: proofrelay.v1.GatewayService.GetTransferProof:output_type -> proofrelay.v1.GetTransferProofResponse
+	19, // 31: proofrelay.v1.GatewayService.GetStatement:output_type -> proofrelay.v1.GetStatementResponse
+	16, // 32: proofrelay.v1.GatewayService.GetCoverage:output_type -> proofrelay.v1.GetCoverageResponse
+	6,  // 33: proofrelay.v1.GatewayService.ConfirmSubmissions:output_type -> proofrelay.v1.ConfirmSubmissionsResponse
+	28, // [28:34] is the sub-list for method output_type
+	22, // [22:28] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_proofrelay_v1_gateway_proto_init() }

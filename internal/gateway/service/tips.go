@@ -56,6 +56,9 @@ func (g *Gateway) DescribeTips(ctx context.Context, query *proofrelayv1.GetTipsR
 			response.Tips = append(response.Tips, tip)
 		} else {
 			failures = errors.Join(failures, err)
+			if parameters := ledger.GetCachedParameters(); query.GetAcceptConfirmations() && parameters != nil && ledger.Follower.IsHalted() {
+				response.HaltedTips = append(response.HaltedTips, describeParameters(ledger, parameters))
+			}
 		}
 	}
 	if len(response.Tips) == 0 {
@@ -140,12 +143,16 @@ func describeTip(ctx context.Context, ledger *mirror.Ledger, omitsProofs bool) (
 	if err != nil {
 		return nil, err
 	}
+	return describeParameters(ledger, parameters), nil
+}
+
+func describeParameters(ledger *mirror.Ledger, parameters *mirror.Parameters) *proofrelayv1.LedgerTip {
 	tip := describeHeader(ledger, parameters.Header)
 	tip.Header = parameters.Header.Encoded
 	if tip.Parameters = parameters.Value; tip.Parameters != nil {
 		tip.ParametersProof = parameters.Proof
 	}
-	return tip, nil
+	return tip
 }
 
 func describeHeader(ledger *mirror.Ledger, header *upstream.Header) *proofrelayv1.LedgerTip {
