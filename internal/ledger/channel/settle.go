@@ -70,6 +70,7 @@ func (v View) settlePackets(batch *Batch, credited protocol.Bitmap, proofHeight,
 	}
 	hasRefund := map[uint64]bool{} // by channel ID
 	for firstIndex, run := range iterateRuns(batch.Runs) {
+		followsRefund := hasRefund[run.ChannelID]
 		for offset := range run.PacketCount {
 			index := firstIndex + offset
 			timeoutHeight := min(batch.TimeoutHeights[index], maxTimeoutHeight)
@@ -78,11 +79,13 @@ func (v View) settlePackets(batch *Batch, credited protocol.Bitmap, proofHeight,
 			case batch.Settled.IsSet(index):
 			case credited.IsSet(index):
 				settlement.Acknowledged.Set(index)
-			case proofHeight >= timeoutHeight,
-				batch.Ordered && (hasRefund[run.ChannelID] || sequence >= v.GetClosedAt(run.ChannelID)):
+			case proofHeight >= timeoutHeight, batch.Ordered && (followsRefund || sequence >= v.GetClosedAt(run.ChannelID)):
 				settlement.Refunded.Set(index)
-				hasRefund[run.ChannelID] = true
+				followsRefund = true
 			}
+		}
+		if batch.Ordered && followsRefund {
+			hasRefund[run.ChannelID] = true
 		}
 	}
 	return settlement
