@@ -222,7 +222,7 @@ func TestBrowserShowsPrunedHistory(t *testing.T) {
 	waitForDocument(n, "/api/overview", func(t *assert.CollectT, report overviewResponse) { assert.NotEmpty(t, report.Backing) })
 
 	tab.openPage(n.url+"/#q="+id, 1280)
-	tab.waitForText(".detail", `does not prove that it failed; blocks of kestrel below height \d+ are pruned`)
+	tab.waitForText(".detail", `does not prove that it failed; no archive that this server reaches has the blocks of kestrel below height \d+`)
 	tab.submitQuery(n.sender)
-	tab.waitForText(".coverage", "Earlier blocks of kestrel are pruned")
+	tab.waitForText(".coverage", "Earlier blocks of kestrel are not copied yet")
 }

@@ -30,10 +30,10 @@ func (l *ledger) isCopying() bool { return len(l.Follower.ListPendingHeights()) 
 
 func (l *ledger) describeMissingHistory() error {
 	switch firstHeight := l.Index.GetLatestRange().First; {
-	case l.isCopying():
+	case len(l.Follower.ListCopyingHeights()) > 0:
 		return fmt.Errorf("this server is still copying blocks of %s below height %d", l.ID(), firstHeight)
-	case l.Follower.HasFailedUpstream():
-		return fmt.Errorf("this server cannot reach an endpoint that may have the blocks of %s below height %d", l.ID(), firstHeight)
+	case l.isCopying():
+		return fmt.Errorf("no archive that this server reaches has the blocks of %s below height %d", l.ID(), firstHeight)
 	default:
 		return fmt.Errorf("blocks of %s below height %d are pruned", l.ID(), firstHeight)
 	}

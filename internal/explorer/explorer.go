@@ -116,7 +116,7 @@ func (l *ledger) countBlocksFor(ctx context.Context, duration time.Duration) (er
 }
 
 func (l *ledger) processBlocks() (hasMore bool, err error) {
-	hasMore, err = l.tracker.CountBlocks(l.Follower.ListPendingHeights())
+	hasMore, err = l.tracker.CountBlocks(l.Follower.ListCopyingHeights())
 	overdueTime := time.Now().Add(-statusreport.GetOverdueDuration(l.counterparty.Source.Ledger))
 	hasProgressed, indexErr := l.Index.IndexUncredited(overdueTime)
 	if errors.Is(indexErr, eventlog.ErrPruned) {

@@ -209,8 +209,8 @@ func TestPrunedOutcomeIsNotReportedAsUnpaid(t *testing.T) {
 	prunedHeight := n.waitUntilNextBlocksArePruned()
 
 	n.startProcesses(devnet.RoleExplorer)
-	assert.Equal(t, client.StateUndetermined, n.waitForDetail(indexedID, `may have been credited: blocks of kestrel below height \d+ are pruned`).State)
-	assert.Equal(t, client.StateUnknown, n.waitForDetail(prunedID, `does not prove that it failed; blocks of kestrel below height \d+ are pruned`).State)
+	assert.Equal(t, client.StateUndetermined, n.waitForDetail(indexedID, `may have been credited: no archive that this server reaches has the blocks of kestrel below height \d+`).State)
+	assert.Equal(t, client.StateUnknown, n.waitForDetail(prunedID, `does not prove that it failed; no archive that this server reaches has the blocks of kestrel below height \d+`).State)
 	assert.Greater(t, n.waitForBacklog(2).Latest.Coverage[0].FirstHeight, prunedHeight)
 	n.startProcesses(devnet.RoleRelayer)
 	n.waitForBacklog(0)

@@ -20,6 +20,7 @@ import (
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/archive/layout"
 	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/poll"
 )
@@ -87,7 +88,7 @@ func TestBackfillBlocksIsZeroOnlyWhenEveryUpstreamRangeIsCopied(t *testing.T) {
 	var isReachable, listsRanges atomic.Bool
 	var refusedListingCount atomic.Int32
 	proxyURL := startFilteringProxy(t, old.url, func(path string) bool {
-		if path == proofrelayv1connect.GatewayServiceGetCoverageProcedure && !listsRanges.Load() {
+		if strings.HasSuffix(path, layout.ManifestName) && !listsRanges.Load() {
 			refusedListingCount.Add(1)
 			return true
 		}
@@ -114,19 +115,43 @@ func TestBackfillBlocksIsZeroOnlyWhenEveryUpstreamRangeIsCopied(t *testing.T) {
 	}
 }
 
-func TestLostUpstreamKeepsTheCopyIncompleteButDelaysNoAnswer(t *testing.T) {
+func TestGapIsOutOfRangeOnceEveryUpstreamHasAnsweredAndStaysSoAfterARestart(t *testing.T) {
 	t.Parallel()
 	ctx := newTestContext(t)
 	old, network, hasBothRanges := startGatewayWithGap(ctx, t)
-	upstreams := []string{old.url}
-	for _, isDown := range []bool{false, true} {
-		upstreams = append(upstreams, startFilteringProxy(t, old.url, func(string) bool { return isDown }))
-	}
-	registry := prometheus.NewRegistry()
-	g := startGateway(t, Options{Network: network.file, Upstreams: upstreams, Registry: registry})
+	var isUp atomic.Bool
+	var refusalCount atomic.Int32
+	upstreams := []string{old.url, startFilteringProxy(t, old.url, func(string) bool { return false })}
+	upstreams = append(upstreams, startFilteringProxy(t, old.url, func(path string) bool {
+		if path == "/kestrel/archive/"+layout.ManifestName {
+			refusalCount.Add(1)
+		}
+		return !isUp.Load()
+	}))
+	options := Options{Network: network.file, Upstreams: upstreams, Directory: t.TempDir()}
+	g := startGateway(t, options)
 	g.waitForCoverage(ctx, t, hasBothRanges)
+	lastCount := refusalCount.Load() + 2
+	require.NoError(t, poll.WaitUntil(ctx, 20*time.Millisecond, func() bool {
+		require.Equal(t, connect.CodeUnavailable, g.requestHeader(ctx, 100), "the third upstream may have the block")
+		return refusalCount.Load() >= lastCount
+	}))
+	isUp.Store(true)
 	g.waitForPrunedHeight(ctx, t, 100)
-	require.Positive(t, sumBackfillBlocks(t, registry))
+
+	g.stop()
+	isUp.Store(false)
+	g = startGateway(t, options)
+	g.waitForCoverage(ctx, t, hasBothRanges)
+	require.Equal(t, connect.CodeOutOfRange, g.requestHeader(ctx, 100))
+}
+
+// requestHeader returns the code of a request for Kestrel's header at height, which is 0 after success.
+func (g *testGateway) requestHeader(ctx context.Context, height uint64) connect.Code {
+	if _, err := g.getKestrelService().GetHeader(ctx, connect.NewRequest(&proofrelayv1.GetHeaderRequest{Height: height})); err != nil {
+		return connect.CodeOf(err)
+	}
+	return 0
 }
 
 func TestRefusedBlockDownloadsOfAnArchiveKeepTheCopyIncomplete(t *testing.T) {
@@ -136,18 +161,24 @@ func TestRefusedBlockDownloadsOfAnArchiveKeepTheCopyIncomplete(t *testing.T) {
 	archive := startGateway(t, Options{Network: network.file})
 	archive.waitForCoverage(ctx, t, hasAllHistory)
 	var isRecovered atomic.Bool
+	var refusalCount atomic.Int32
 	upstreams := []string{startFilteringProxy(t, archive.url, func(path string) bool {
-		return strings.HasSuffix(path, proofrelayv1connect.LedgerServiceGetBlockEventsProcedure) && !isRecovered.Load()
+		return isBlockDownload(path) && !isRecovered.Load() && refusalCount.Add(1) > 0
 	})}
 	isPruned := func(query *proofrelayv1.GetBlockEventsRequest) bool { return query.GetFirstHeight() < 30 }
-	upstreams = append(upstreams, startPrunedProxy(t, archive.url, isPruned), startPrunedProxy(t, archive.url, isPruned))
+	withoutSegments := startFilteringProxy(t, archive.url, isSegmentDownload)
+	upstreams = append(upstreams, startPrunedProxy(t, withoutSegments, isPruned), startPrunedProxy(t, withoutSegments, isPruned))
 	registry := prometheus.NewRegistry()
 	g := startGateway(t, Options{Network: network.file, Upstreams: upstreams, Registry: registry})
 	g.waitForCoverage(ctx, t, func(ledger *proofrelayv1.LedgerCoverage) bool {
 		return hasAllHistory(ledger) || (ledger.GetLedgerId() == "kestrel" && ledger.GetCurrent())
 	})
-	g.waitForPrunedHeight(ctx, t, 1)
-	require.Positive(t, sumBackfillBlocks(t, registry))
+	lastCount := refusalCount.Load() + 8
+	require.NoError(t, poll.WaitUntil(ctx, 20*time.Millisecond, func() bool {
+		require.Equal(t, connect.CodeUnavailable, g.requestHeader(ctx, 1))
+		require.Positive(t, sumBackfillBlocks(t, registry))
+		return refusalCount.Load() >= lastCount
+	}))
 
 	isRecovered.Store(true)
 	require.NoError(t, poll.WaitUntil(ctx, time.Millisecond, func() bool { return sumBackfillBlocks(t, registry) == 0 }))
@@ -155,12 +186,15 @@ func TestRefusedBlockDownloadsOfAnArchiveKeepTheCopyIncomplete(t *testing.T) {
 	require.NoError(t, err)
 }
 
-// waitForPrunedHeight returns once the backfill of Kestrel has given up height.
+func isSegmentDownload(path string) bool { return strings.Contains(path, "/archive/segments/") }
+
+func isBlockDownload(path string) bool {
+	return isSegmentDownload(path) || strings.HasSuffix(path, proofrelayv1connect.LedgerServiceGetBlockEventsProcedure)
+}
+
+// waitForPrunedHeight returns once Kestrel's height has expired, or is recorded as an old gap.
 func (g *testGateway) waitForPrunedHeight(ctx context.Context, t *testing.T, height uint64) {
-	require.NoError(t, poll.WaitUntil(ctx, 20*time.Millisecond, func() bool {
-		_, err := g.getKestrelService().GetHeader(ctx, connect.NewRequest(&proofrelayv1.GetHeaderRequest{Height: height}))
-		return connect.CodeOf(err) == connect.CodeOutOfRange
-	}))
+	require.NoError(t, poll.WaitUntil(ctx, 20*time.Millisecond, func() bool { return g.requestHeader(ctx, height) == connect.CodeOutOfRange }))
 }
 
 func TestRefusedBlockDownloadsOfAValidatorKeepTheCopyIncomplete(t *testing.T) {
@@ -177,37 +211,17 @@ func TestRefusedBlockDownloadsOfAValidatorKeepTheCopyIncomplete(t *testing.T) {
 	registry := prometheus.NewRegistry()
 	g := startGateway(t, Options{Network: network.file, Registry: registry})
 	g.waitForCoverage(ctx, t, isCurrentWith(eventlog.HeightRange{First: 30, Last: 40}))
-	g.waitForPrunedHeight(ctx, t, 1)
-	lastCount := refusalCount.Load() + 2
+	lastCount := refusalCount.Load() + 3
 	require.NoError(t, poll.WaitUntil(ctx, time.Millisecond, func() bool {
 		require.Positive(t, sumBackfillBlocks(t, registry), "the validator may have older blocks")
 		return refusalCount.Load() >= lastCount
 	}))
 
-	isRecovered.Store(true)
-	waitForBackfill(ctx, t, registry)
-}
-
-func TestBlocksOfAFailedUpstreamAreNoGapForAClient(t *testing.T) {
-	t.Parallel()
-	ctx := newTestContext(t)
-	network := startFakeNetwork(t, smallBlocks, 40)
-	network.setHeights(30, 40)
-	var isRecovered atomic.Bool
-	urls := network.file.Ledgers[0].Endpoints
-	urls[0] = startFilteringProxy(t, urls[0], func(path string) bool {
-		return path == proofrelayv1connect.LedgerServiceGetBlockEventsProcedure && !isRecovered.Load()
-	})
-	registry := prometheus.NewRegistry()
-	g := startGateway(t, Options{Network: network.file, Registry: registry})
-	g.waitForCoverage(ctx, t, isCurrentWith(eventlog.HeightRange{First: 30, Last: 40}))
-	g.waitForPrunedHeight(ctx, t, 1)
 	sdk := network.openGatewayClient(t, g)
 
 	_, err := sdk.Ledgers()[0].GetEncodedBlocks(ctx, nil, 1, 1)
-	require.ErrorIs(t, err, client.ErrArchiveUnavailable, "the validator may have older blocks")
-	_, err = sdk.Ledgers()[0].FindGap(ctx, 1)
-	require.ErrorIs(t, err, client.ErrArchiveUnavailable)
+	require.ErrorIs(t, err, client.ErrUnavailable)
+	require.NotErrorIs(t, err, client.ErrHistoryPruned, "the validator may have older blocks")
 
 	isRecovered.Store(true)
 	waitForBackfill(ctx, t, registry)
@@ -228,59 +242,6 @@ func (n *fakeNetwork) openGatewayClient(t *testing.T, g *testGateway) *client.Cl
 	return sdk
 }
 
-func TestUnlistedRangeOfAValidatorIsNoGapForAClient(t *testing.T) {
-	t.Parallel()
-	ctx := newTestContext(t)
-	network := startFakeNetwork(t, smallBlocks, 300)
-	network.setHeights(290, 300)
-	network.faults[0].lastArchivedHeight.Store(10)
-	var isRecovered atomic.Bool
-	urls := network.file.Ledgers[0].Endpoints
-	urls[0] = startInterceptingProxy(t, urls[0], func(_ http.ResponseWriter, request *http.Request) bool {
-		return request.URL.Path == proofrelayv1connect.LedgerServiceGetStatusProcedure &&
-			poll.WaitUntil(request.Context(), 10*time.Millisecond, func() bool { return isRecovered.Load() || ctx.Err() != nil }) != nil
-	})
-	registry := prometheus.NewRegistry()
-	g := startGateway(t, Options{Network: network.file, Registry: registry})
-	g.waitForCoverage(ctx, t, (*proofrelayv1.LedgerCoverage).GetCurrent)
-	g.waitForPrunedHeight(ctx, t, 1)
-	kestrel := network.openGatewayClient(t, g).Ledgers()[0]
-
-	_, err := kestrel.GetEncodedBlocks(ctx, nil, 1, 1)
-	require.ErrorIs(t, err, client.ErrArchiveUnavailable, "the validator has heights 1 to 10")
-	require.Positive(t, sumBackfillBlocks(t, registry))
-
-	isRecovered.Store(true)
-	waitForBackfill(ctx, t, registry)
-	_, err = kestrel.GetEncodedBlocks(ctx, nil, 1, 1)
-	require.NoError(t, err)
-	_, err = kestrel.GetEncodedBlocks(ctx, nil, 11, 1)
-	require.ErrorIs(t, err, client.ErrHistoryPruned)
-}
-
-func TestUncopiedUnsettledBatchesKeepTheCopyIncomplete(t *testing.T) {
-	t.Parallel()
-	ctx := newTestContext(t)
-	old, network, hasBothRanges := startGatewayWithGap(ctx, t)
-	var isRecovered atomic.Bool
-	var refusalCount atomic.Int32
-	upstreamURL := startFilteringProxy(t, old.url, func(path string) bool {
-		return path == "/kestrel"+proofrelayv1connect.RelayServiceListOutgoingBatchesProcedure && !isRecovered.Load() && refusalCount.Add(1) > 0
-	})
-	registry := prometheus.NewRegistry()
-	g := startGateway(t, Options{Network: network.file, Upstreams: []string{upstreamURL}, Registry: registry})
-	g.waitForCoverage(ctx, t, hasBothRanges)
-	g.waitForPrunedHeight(ctx, t, 100)
-	lastCount := refusalCount.Load() + 1
-	require.NoError(t, poll.WaitUntil(ctx, time.Millisecond, func() bool {
-		require.Positive(t, sumBackfillBlocks(t, registry), "the upstream has not listed its unsettled batches")
-		return refusalCount.Load() >= lastCount
-	}))
-
-	isRecovered.Store(true)
-	waitForBackfill(ctx, t, registry)
-}
-
 func TestBackfillCopiesEveryRangeOfAFragmentedUpstream(t *testing.T) {
 	t.Parallel()
 	ctx := newTestContext(t)
@@ -288,22 +249,8 @@ func TestBackfillCopiesEveryRangeOfAFragmentedUpstream(t *testing.T) {
 	network := startFakeNetwork(t, smallBlocks, lastHeight)
 	old := startGateway(t, Options{Network: network.file})
 	old.waitForCoverage(ctx, t, hasAllHistory)
-	coverage := &proofrelayv1.LedgerCoverage{LedgerId: "kestrel"}
-	for height := uint64(2); height <= lastHeight; height += 2 {
-		coverage.Ranges = append(coverage.Ranges, &proofrelayv1.HeightRange{FirstHeight: height, LastHeight: height})
-	}
-	listRanges := connect.NewUnaryHandlerSimple(proofrelayv1connect.GatewayServiceGetCoverageProcedure,
-		func(context.Context, *proofrelayv1.GetCoverageRequest) (*proofrelayv1.GetCoverageResponse, error) {
-			return &proofrelayv1.GetCoverageResponse{Ledgers: []*proofrelayv1.LedgerCoverage{coverage}}, nil
-		})
-	prunedURL := startPrunedProxy(t, old.url, func(query *proofrelayv1.GetBlockEventsRequest) bool {
+	proxyURL := startPrunedProxy(t, old.url, func(query *proofrelayv1.GetBlockEventsRequest) bool {
 		return query.GetFirstHeight()%2 == 1 || query.GetMaxBlocks() > 1
-	})
-	proxyURL := startInterceptingProxy(t, prunedURL, func(writer http.ResponseWriter, request *http.Request) (isListing bool) {
-		if isListing = request.URL.Path == proofrelayv1connect.GatewayServiceGetCoverageProcedure; isListing {
-			listRanges.ServeHTTP(writer, request)
-		}
-		return isListing
 	})
 	registry := prometheus.NewRegistry()
 	g := startGateway(t, Options{Network: network.file, Upstreams: []string{proxyURL}, Registry: registry})
@@ -311,5 +258,5 @@ func TestBackfillCopiesEveryRangeOfAFragmentedUpstream(t *testing.T) {
 	require.NoError(t, poll.WaitUntil(ctx, 20*time.Millisecond, func() bool { return sumBackfillBlocks(t, registry) == 0 }))
 	copied, err := g.GetCoverage(ctx, connect.NewRequest(new(proofrelayv1.GetCoverageRequest)))
 	require.NoError(t, err)
-	require.Len(t, copied.Msg.GetLedgers()[0].GetRanges(), len(coverage.Ranges))
+	require.Len(t, copied.Msg.GetLedgers()[0].GetRanges(), lastHeight/2)
 }

@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"net"
+	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -16,6 +18,7 @@ import (
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/internal/eventlog"
+	"github.com/proofrelay/proofrelay/internal/parallel"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -23,6 +26,7 @@ var (
 	historyTransfers = flag.Uint64("transfers", 1_000_000, "transfers in the history, at 600 B of disk per gateway")
 	historyDirectory = flag.String("directory", "", "empty data directory of the measured or served gateway")
 	historyAddress   = flag.String("listen", "", "address at which BenchmarkHistory only serves the history, until it is killed")
+	followExecutable = flag.String("executable", "", "the proofrelay program that BenchmarkFollow measures")
 	historyUpstream  = flag.String("upstream", "", "URL of a process with -listen and the same -transfers")
 )
 
@@ -94,4 +98,38 @@ func sumFileSizes(directory string) (byteCount int64) {
 		return nil
 	})
 	return byteCount
+}
+
+// BenchmarkFollow measures the CPU time of a gateway process that follows 24,000 transfers/s and has no client. Run it
+// with -benchtime 1x and -executable. The time includes the process's start, and the writing of its last blocks.
+func BenchmarkFollow(b *testing.B) {
+	if *followExecutable == "" {
+		b.Skip("-executable is not set")
+	}
+	const blockInterval = 2 * time.Second
+	shape := syntheticShape{batchesPerBlock: 48, packetsPerBatch: 1000}
+	transfersPerBlock := uint64(shape.batchesPerBlock * shape.packetsPerBatch)
+	lastHeight := max(*historyTransfers/transfersPerBlock, 1)
+	network := startFakeNetwork(b, shape, 1)
+	for _, ledger := range network.ledgers {
+		parallel.ForEach(int(lastHeight), func(index int) { ledger.getBlock(uint64(index) + 1) })
+	}
+	networkPath := filepath.Join(b.TempDir(), "network.toml")
+	require.NoError(b, network.file.Save(networkPath))
+	address := cmp.Or(*historyAddress, "127.0.0.1:27000")
+	process := exec.CommandContext(b.Context(), *followExecutable, "gateway", "--network", networkPath, "--dir", b.TempDir(), "--listen", address,
+		"--metrics-address", "127.0.0.1:27001")
+	require.NoError(b, process.Start())
+	g := connectGateway("http://"+address, nil)
+	for b.Loop() {
+		for height := uint64(1); height <= lastHeight; height++ {
+			network.setHeights(1, height)
+			time.Sleep(blockInterval)
+		}
+		g.waitForCoverage(b.Context(), b, isCurrentWith(eventlog.HeightRange{First: 1, Last: lastHeight}))
+	}
+	require.NoError(b, process.Process.Signal(os.Interrupt))
+	require.NoError(b, process.Wait())
+	cpuTime := process.ProcessState.UserTime() + process.ProcessState.SystemTime()
+	b.ReportMetric(cpuTime.Seconds()*1e6/float64(lastHeight*transfersPerBlock), "cpu-µs/transfer")
 }

@@ -101,7 +101,6 @@ func TestGatewayOnRealValidators(t *testing.T) {
 	t.Run("a statement spans the refund of a pruned block's transfer", func(t *testing.T) {
 		require.NoError(t, d.queryStatementAcrossLostBatch(t))
 	})
-	t.Run("REST calls a resubmitted transfer saved after its block expires", d.testResubmissionOfAPinnedTransfer)
 	t.Run("a wallet waits through a kill and a wiped disk", d.testWipedDisk)
 	t.Run("validator set change", d.testSetChange)
 }

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"net/http"
-	"strings"
 	"testing"
 	"time"
 
@@ -14,7 +13,7 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-func TestBlocksOfAFailedUpstreamAreUnavailableAndNotPruned(t *testing.T) {
+func TestBlockOfVersion4ThatNobodyServesIsUnavailableAndNotPruned(t *testing.T) {
 	d := startGatewayDevnet(t, protocol.LatestVersion)
 	ctx := newTestContext(t)
 	signed, _ := d.signTransfer(t, client.TransferRequest{PaymentRequest: client.PaymentRequest{Validity: 5 * time.Second}})
@@ -27,12 +26,11 @@ func TestBlocksOfAFailedUpstreamAreUnavailableAndNotPruned(t *testing.T) {
 	d.gateway.waitForCoverage(ctx, t, func(ledger *proofrelayv1.LedgerCoverage) bool {
 		return hasAllHistory(ledger) && (ledger.GetLedgerId() != "kestrel" || ledger.GetRanges()[0].GetLastHeight() > firstHeight)
 	})
-	archiveURL := startFilteringProxy(t, d.gateway.url, func(path string) bool { return strings.HasSuffix(path, "/GetBlockEvents") })
 	isPruned := func(query *proofrelayv1.GetBlockEventsRequest) bool { return query.GetFirstHeight() < firstHeight }
-	upstreams := []string{archiveURL, startPrunedProxy(t, d.gateway.url, isPruned), startPrunedProxy(t, d.gateway.url, isPruned)}
+	upstreams := []string{startPrunedProxy(t, d.gateway.url, isPruned), startPrunedProxy(t, d.gateway.url, isPruned)}
 	g := startGateway(t, Options{Network: d.file, Upstreams: upstreams})
 	g.waitForCoverage(ctx, t, (*proofrelayv1.LedgerCoverage).GetCurrent)
-	g.waitForPrunedHeight(ctx, t, 1)
+	g.waitForCoverage(ctx, t, hasKestrelHeights(firstHeight, firstHeight))
 
 	reference, err := client.NewReference(signed)
 	require.NoError(t, err)

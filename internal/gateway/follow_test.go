@@ -212,7 +212,10 @@ func TestRetentionFollowsTheLedgersTimeIfTheClockIsAhead(t *testing.T) {
 	g.stop()
 	options.Retention = 3 * time.Second
 	g = startGateway(t, options)
-	g.waitForCoverage(ctx, t, isCurrentWith(eventlog.HeightRange{First: 6, Last: 10}))
+	// Block 6 is the first that has not expired, and Kestrel's settles a batch of block 5. Osprey's block 5 delivers that.
+	g.waitForCoverage(ctx, t, func(ledger *proofrelayv1.LedgerCoverage) bool {
+		return isCurrentWith(eventlog.HeightRange{First: map[string]uint64{"kestrel": 5, "osprey": 4}[ledger.GetLedgerId()], Last: 10})(ledger)
+	})
 	require.NotEmpty(t, g.findTransfer(t, 5*uint64(smallBlocks.batchesPerBlock*smallBlocks.packetsPerBatch)).GetStatus().GetProof())
 	require.Empty(t, g.findTransfer(t, 0).GetStatus().GetProof())
 }

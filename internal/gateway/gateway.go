@@ -24,7 +24,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
@@ -36,7 +35,6 @@ import (
 	"github.com/proofrelay/proofrelay/internal/batchverify"
 	"github.com/proofrelay/proofrelay/internal/endpoints/baseurl"
 	"github.com/proofrelay/proofrelay/internal/gateway/capacity"
-	"github.com/proofrelay/proofrelay/internal/gateway/index"
 	"github.com/proofrelay/proofrelay/internal/gateway/mirror"
 	"github.com/proofrelay/proofrelay/internal/gateway/operator"
 	"github.com/proofrelay/proofrelay/internal/gateway/walletsocket"
@@ -60,7 +58,7 @@ type Options struct {
 	MetricsAddress string
 	// Upstreams are the base URLs of gateways to follow instead of the validators of Network.
 	Upstreams []string
-	// Retention is the age at which blocks may be removed. Zero keeps them forever.
+	// Retention is the age at which blocks may be removed. Zero keeps them forever, which makes the gateway an archive.
 	Retention time.Duration
 	// TrustedProxies are the peers whose X-Forwarded-For header names the client.
 	TrustedProxies []netip.Prefix
@@ -126,17 +124,13 @@ func Serve(ctx context.Context, listener net.Listener, options Options) (err err
 		return fmt.Errorf("upstream endpoints: %w", err)
 	}
 	defer upstream.Close()
-	indexes, err := index.OpenPair(vfs.Default, options.Directory, identifyNetwork(options.Network), options.Logger)
+	ledgers := mirror.Options{Upstream: upstream, Retention: options.Retention, Logger: options.Logger}
+	closeStorage, err := openStorage(options, &ledgers)
+	defer func() { err = errors.Join(err, closeStorage()) }()
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, indexes[0].Close(), indexes[1].Close()) }()
-	return runServices(ctx, listener, options, mirror.Options{
-		Upstream:  upstream,
-		Indexes:   indexes,
-		Retention: options.Retention,
-		Logger:    options.Logger,
-	})
+	return runServices(ctx, listener, options, ledgers)
 }
 
 // newOperator refuses to sign the word of a single other operator, which wallets would then count twice.
@@ -149,17 +143,6 @@ func newOperator(options Options) (*operator.Operator, error) {
 		}
 	}
 	return operator.New(network, *options.OperatorKey)
-}
-
-// identifyNetwork returns what the index records of its network. The file of a network that started at
-// version 1 gains its network ID only during the upgrade, which the index must survive, so its genesis time
-// stands in.
-func identifyNetwork(network *client.Network) protocol.Route {
-	route := protocol.Route{NetworkID: network.NetworkID, SourceID: network.Ledgers[0].ID, DestinationID: network.Ledgers[1].ID}
-	if network.GenesisVersion < protocol.Version2 {
-		route.NetworkID = protocol.HashBytes(network.GenesisTime.UTC().AppendFormat(nil, time.RFC3339Nano))
-	}
-	return route
 }
 
 // selectUpstreams returns network with only the endpoints to follow. The file's own gateways are never

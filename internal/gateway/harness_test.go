@@ -1,9 +1,11 @@
 package gateway
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
+	"encoding/json"
 	"net"
 	"net/http"
 	"slices"
@@ -21,6 +23,7 @@ import (
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/apiserver"
 	"github.com/proofrelay/proofrelay/internal/apiserver/historyapi"
+	"github.com/proofrelay/proofrelay/internal/archive/layout"
 	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/genesis/networkfile"
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
@@ -114,8 +117,9 @@ func isCurrentWith(expected ...eventlog.HeightRange) func(*proofrelayv1.LedgerCo
 
 // fakeNetwork has four fake validators per ledger. Validator i of both ledgers shares faults[i].
 type fakeNetwork struct {
-	file   *client.Network
-	faults [4]validatorFaults
+	file    *client.Network
+	faults  [4]validatorFaults
+	ledgers []*syntheticLedger
 	// isSourcePaused pauses every validator of Kestrel.
 	isSourcePaused atomic.Bool
 	// withheldBodies may hold a function of the ledger ID and the height, which makes GetEventBodies fail.
@@ -131,17 +135,17 @@ type retainedHeights struct {
 
 type validatorFaults struct {
 	isPaused, corruptsEvents atomic.Bool
-	// lastArchivedHeight ends an additional retained range that starts at height 1.
-	lastArchivedHeight atomic.Uint64
 }
 
 func startFakeNetwork(t testing.TB, shape syntheticShape, lastHeight uint64) *fakeNetwork {
-	pair := ledgertest.NewPair(t, ledgertest.Options{})
+	// Synthetic blocks have no accumulator.
+	pair := ledgertest.NewPair(t, ledgertest.Options{Version: protocol.Version3})
 	n := new(fakeNetwork)
 	n.setHeights(1, lastHeight)
 	urls := make(map[string][]string)
 	for _, signer := range []*ledgertest.Ledger{pair.Kestrel, pair.Osprey} {
 		ledger := newSyntheticLedger(t, signer, shape)
+		n.ledgers = append(n.ledgers, ledger)
 		for index := range n.faults {
 			url, _ := startServer(t, (&fakeValidator{network: n, ledgerID: signer.ID, ledger: ledger, faults: &n.faults[index]}).serveAPI)
 			urls[signer.ID] = append(urls[signer.ID], url)
@@ -173,7 +177,7 @@ func (v *fakeValidator) WatchHeight() (uint64, <-chan struct{}) {
 }
 
 func (v *fakeValidator) GetSignedHeader(height uint64) ([]byte, error) {
-	if !v.network.retained.Load().Contains(height) && height > v.faults.lastArchivedHeight.Load() {
+	if !v.network.retained.Load().Contains(height) {
 		return nil, eventlog.ErrPruned
 	}
 	return v.ledger.getBlock(height).header, nil
@@ -211,12 +215,8 @@ type fakeService struct {
 }
 
 func (s fakeService) GetStatus(context.Context, *connect.Request[proofrelayv1.GetStatusRequest]) (*connect.Response[proofrelayv1.GetStatusResponse], error) {
-	var ranges []*proofrelayv1.HeightRange
-	if height := s.validator.faults.lastArchivedHeight.Load(); height > 0 {
-		ranges = append(ranges, &proofrelayv1.HeightRange{FirstHeight: 1, LastHeight: height})
-	}
 	retained := s.validator.network.retained.Load()
-	ranges = append(ranges, &proofrelayv1.HeightRange{FirstHeight: retained.First, LastHeight: retained.Last})
+	ranges := []*proofrelayv1.HeightRange{{FirstHeight: retained.First, LastHeight: retained.Last}}
 	return connect.NewResponse(&proofrelayv1.GetStatusResponse{
 		LedgerId: s.validator.ledgerID, NetworkId: s.validator.network.file.NetworkID.String(),
 		Height: retained.Last, EarliestHeight: retained.First, RetainedRanges: ranges,
@@ -233,6 +233,31 @@ func (s fakeService) GetEventBodies(
 	return s.Service.GetEventBodies(ctx, request)
 }
 
+// GetStateProof answers from the state of the first block, whose roots every synthetic block repeats.
+func (s fakeService) GetStateProof(
+	_ context.Context, request *connect.Request[proofrelayv1.GetStateProofRequest],
+) (*connect.Response[proofrelayv1.GetStateProofResponse], error) {
+	ledger, height := s.validator.ledger, s.validator.network.retained.Load().Last
+	value, proof, err := ledger.signer.GetBlock(1).State.Channels().ProveKey(request.Msg.GetKey())
+	return connect.NewResponse(&proofrelayv1.GetStateProofResponse{
+		Height: height, Header: ledger.getBlock(height).header, Value: value, Proof: proof,
+	}), err
+}
+
+// serveEmptyArchive makes the validator's blocks available only from its LedgerService.
+func (v *fakeValidator) serveEmptyArchive(writer http.ResponseWriter, request *http.Request) {
+	if !strings.HasSuffix(request.URL.Path, layout.ManifestName) {
+		http.NotFound(writer, request)
+		return
+	}
+	serveManifest(writer, request, &layout.Manifest{FormatVersion: layout.FormatVersion, NetworkID: v.network.file.NetworkID, LedgerID: v.ledgerID})
+}
+
+func serveManifest(writer http.ResponseWriter, request *http.Request, manifest *layout.Manifest) {
+	encoded, _ := json.Marshal(manifest)
+	http.ServeContent(writer, request, "", time.Time{}, bytes.NewReader(encoded))
+}
+
 func (s fakeService) WaitForBlock(
 	ctx context.Context, request *connect.Request[proofrelayv1.WaitForBlockRequest],
 ) (*connect.Response[proofrelayv1.WaitForBlockResponse], error) {
@@ -245,14 +270,9 @@ func (v *fakeValidator) serveAPI(ctx context.Context, listener net.Listener) err
 	if err != nil {
 		return err
 	}
-	relay := http.NewServeMux()
-	const listingPath = proofrelayv1connect.RelayServiceListOutgoingBatchesProcedure
-	relay.Handle(listingPath, connect.NewUnaryHandlerSimple(listingPath,
-		func(context.Context, *proofrelayv1.ListOutgoingBatchesRequest) (*proofrelayv1.ListOutgoingBatchesResponse, error) {
-			return new(proofrelayv1.ListOutgoingBatchesResponse), nil
-		}))
 	router := server.NewLedgerRouter(apiserver.LedgerRoutes{
-		Ledger: fakeService{Service: historyapi.New(v), validator: v}, Relay: relay, CheckReady: func() error { return nil },
+		Ledger: fakeService{Service: historyapi.New(v), validator: v}, Relay: http.NotFoundHandler(),
+		Archive: http.HandlerFunc(v.serveEmptyArchive), CheckReady: func() error { return nil },
 	})
 	return server.Serve(ctx, listener, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if poll.WaitUntil(request.Context(), 10*time.Millisecond, v.isRunning) == nil {

@@ -141,6 +141,7 @@ func (r *routes) newRouter(server *apiserver.Server, classes apiserver.Classes, 
 			Ledger:     ledgerService,
 			PastProofs: service.PastProofs{Ledger: ledgerService},
 			Relay:      r.relayProxies[index],
+			Archive:    ledger.Index.Archive,
 			CheckReady: ledger.Follower.CheckCurrent,
 			Classes:    classes,
 		})))

@@ -2,9 +2,6 @@ package gateway
 
 import (
 	"context"
-	"net/http"
-	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
-	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
 	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -42,52 +38,36 @@ func waitForBackfill(ctx context.Context, t *testing.T, registry *prometheus.Reg
 	require.NoError(t, poll.WaitUntil(ctx, time.Millisecond, func() bool { return sumBackfillBlocks(t, registry) == 0 }))
 }
 
-func TestBackfillBlocksIsZeroOnlyWhenRefundedBatchesAreCopied(t *testing.T) {
+func TestCopiedBatchOfAnArchiveExplainsTheRefundOfALostBlock(t *testing.T) {
 	t.Parallel()
 	ctx := newTestContext(t)
-	network, archive := startRefundNetwork(ctx, t, false)
-	// The upstream has a gap around refundedSourceHeight, and refuses the first request for the batch.
-	prunedURL := startPrunedProxy(t, archive.url, func(query *proofrelayv1.GetBlockEventsRequest) bool {
-		return query.GetFirstHeight() < refundHeight-10 && query.GetFirstHeight()+uint64(query.GetMaxBlocks()) > 11
-	})
-	listRanges := connect.NewUnaryHandlerSimple(proofrelayv1connect.GatewayServiceGetCoverageProcedure,
-		func(context.Context, *proofrelayv1.GetCoverageRequest) (*proofrelayv1.GetCoverageResponse, error) {
-			ranges := []*proofrelayv1.HeightRange{{FirstHeight: 1, LastHeight: 10}, {FirstHeight: refundHeight - 10, LastHeight: refundHeight}}
-			return &proofrelayv1.GetCoverageResponse{Ledgers: []*proofrelayv1.LedgerCoverage{{LedgerId: "kestrel", Ranges: ranges}}}, nil
-		})
-	var hasRefused atomic.Bool
-	upstreamURL := startInterceptingProxy(t, prunedURL, func(writer http.ResponseWriter, request *http.Request) bool {
-		switch path := request.URL.Path; {
-		case path == proofrelayv1connect.GatewayServiceGetCoverageProcedure:
-			listRanges.ServeHTTP(writer, request)
-		case strings.HasSuffix(path, proofrelayv1connect.LedgerServiceGetSentBatchProcedure) && !hasRefused.Swap(true):
-			writer.WriteHeader(http.StatusServiceUnavailable)
-		default:
-			return false
-		}
-		return true
+	network, complete := startRefundNetwork(ctx, t, false)
+	// A gateway with a retention stores the batch without its block, as one of an earlier release did.
+	expired := startGateway(t, Options{Network: network.file, Upstreams: []string{complete.url}, Retention: time.Millisecond})
+	expired.waitForRefundStatement(ctx, t)
+	upstreamURL := startPrunedProxy(t, expired.url, func(query *proofrelayv1.GetBlockEventsRequest) bool {
+		return query.GetFirstHeight() <= refundedSourceHeight
 	})
 	registry := prometheus.NewRegistry()
 	g := startGateway(t, Options{Network: network.file, Upstreams: []string{upstreamURL}, Registry: registry})
-	g.waitForCoverage(ctx, t, hasKestrelHeights(1, 10))
+	g.waitForCoverage(ctx, t, hasKestrelHeights(refundHeight, refundHeight))
 	require.NotEqual(t, connect.CodeOutOfRange, connect.CodeOf(g.requestRefundStatement(ctx)))
 	waitForBackfill(ctx, t, registry)
 	require.NoError(t, g.requestRefundStatement(ctx))
+}
+
+func (g *testGateway) waitForRefundStatement(ctx context.Context, t *testing.T) {
+	require.NoError(t, poll.WaitUntil(ctx, 20*time.Millisecond, func() bool { return g.requestRefundStatement(ctx) == nil }))
 }
 
 func TestGatewayWithRetentionCopiesTheRefundedBatchOfAnExpiredBlock(t *testing.T) {
 	t.Parallel()
 	ctx := newTestContext(t)
 	network, archive := startRefundNetwork(ctx, t, false)
-	for _, upstreams := range [][]string{nil, {archive.url}} {
-		registry := prometheus.NewRegistry()
-		g := startGateway(t, Options{Network: network.file, Upstreams: upstreams, Retention: time.Millisecond, Registry: registry})
-		g.waitForCoverage(ctx, t, hasKestrelHeights(refundHeight, refundHeight))
-		waitForBackfill(ctx, t, registry)
-		_, err := g.getKestrelService().GetHeader(ctx, connect.NewRequest(&proofrelayv1.GetHeaderRequest{Height: refundedSourceHeight}))
-		require.Equal(t, connect.CodeOutOfRange, connect.CodeOf(err), "the block has expired")
-		require.NoError(t, g.requestRefundStatement(ctx), "upstreams are %v", upstreams)
-	}
+	g := startGateway(t, Options{Network: network.file, Upstreams: []string{archive.url}, Retention: time.Millisecond})
+	g.waitForRefundStatement(ctx, t)
+	_, err := g.getKestrelService().GetHeader(ctx, connect.NewRequest(&proofrelayv1.GetHeaderRequest{Height: refundedSourceHeight}))
+	require.Equal(t, connect.CodeOutOfRange, connect.CodeOf(err), "the block has expired")
 }
 
 func TestDeliveryExplainsTheRefundOfAPrunedBatch(t *testing.T) {
@@ -97,12 +77,5 @@ func TestDeliveryExplainsTheRefundOfAPrunedBatch(t *testing.T) {
 	prunedURL := startPrunedProxy(t, archive.url, func(query *proofrelayv1.GetBlockEventsRequest) bool {
 		return query.GetFirstHeight() <= refundedSourceHeight
 	})
-	upstreamURL := startInterceptingProxy(t, prunedURL, func(writer http.ResponseWriter, request *http.Request) (isAnswered bool) {
-		if isAnswered = strings.HasSuffix(request.URL.Path, proofrelayv1connect.LedgerServiceGetSentBatchProcedure); isAnswered {
-			_ = connect.NewErrorWriter().Write(writer, request, connect.NewError(connect.CodeOutOfRange, nil))
-		}
-		return isAnswered
-	})
-	g := startGateway(t, Options{Network: network.file, Upstreams: []string{upstreamURL}})
-	require.NoError(t, poll.WaitUntil(ctx, 20*time.Millisecond, func() bool { return g.requestRefundStatement(ctx) == nil }))
+	startGateway(t, Options{Network: network.file, Upstreams: []string{prunedURL}}).waitForRefundStatement(ctx, t)
 }

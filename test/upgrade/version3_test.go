@@ -2,7 +2,10 @@ package upgrade
 
 import (
 	"net/http"
+	"os"
+	"path/filepath"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/assert"
@@ -63,6 +66,13 @@ func (n *oldNetwork) requireGatewayServesOldRanges() {
 	for _, ledger := range coverage.GetLedgers() {
 		require.Len(t, ledger.GetRanges(), 2, "the archive has no gap")
 		service := n.openGatewayService(ledger.GetLedgerId())
+		// The gateway deletes the old database once it has verified the export, and answers `unavailable` until it has indexed that.
+		oldDatabase := filepath.Join(n.ListProcesses(devnet.RoleGateway)[0].Directory(), "data", ledger.GetLedgerId(), "database")
+		require.Eventually(t, func() bool {
+			_, statErr := os.Stat(oldDatabase)
+			_, err := service.GetHeader(t.Context(), connect.NewRequest(&proofrelayv1.GetHeaderRequest{Height: 1}))
+			return os.IsNotExist(statErr) && connect.CodeOf(err) != connect.CodeUnavailable
+		}, time.Minute, 20*time.Millisecond)
 		for _, heights := range ledger.GetRanges() {
 			for height := heights.GetFirstHeight(); height <= heights.GetLastHeight(); height++ {
 				query := &proofrelayv1.GetBlockEventsRequest{FirstHeight: height, MaxBlocks: 1}

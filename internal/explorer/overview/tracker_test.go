@@ -166,7 +166,7 @@ func TestNewFeeReceiversStayBoundedAndDisplaceNoBusyOne(t *testing.T) {
 
 // BenchmarkCountTransfer measures all the work that the page causes per transfer: its send, credit and settlement.
 func BenchmarkCountTransfer(b *testing.B) {
-	indexes, err := index.OpenPair(vfs.Default, b.TempDir(), testRoute, slog.New(slog.DiscardHandler))
+	indexes, err := index.OpenPair(index.Options{Filesystem: vfs.Default, Directory: b.TempDir(), Route: testRoute, Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(b, err)
 	defer indexes[0].Close()
 	defer indexes[1].Close()

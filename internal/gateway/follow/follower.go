@@ -1,8 +1,8 @@
 // Package follow keeps an index up to date with a ledger.
 //
 // A few pollers wait for the next block at different endpoints, and the first that hears of it downloads
-// it, so a paused endpoint delays nothing. A follower that is far behind jumps to the tip, and the
-// backfill copies the skipped blocks afterwards, newest first.
+// it, so a paused endpoint delays nothing. A follower that is far behind jumps to the tip, and
+// the skipped blocks are copied afterwards, newest first.
 //
 // A large block first arrives as an outline, which proves its credits and settlements. It then becomes the head, and
 // the pollers turn to the next block. Its bodies follow concurrently with those of other blocks, the executions
@@ -13,7 +13,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -25,6 +24,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/archive"
+	"github.com/proofrelay/proofrelay/internal/archive/archivestore"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/gateway/index"
@@ -32,10 +33,10 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// maxCatchUpBlocks is the largest lag that is downloaded in order rather than left to the backfill.
+// maxCatchUpBlocks is the largest lag that is downloaded in order rather than skipped.
 const maxCatchUpBlocks = 16
 
-// Observer receives every indexed block. Its functions must not block. The backfill calls them
+// Observer receives every indexed block. Its functions must not block. Copying history calls them
 // concurrently and out of order, and may repeat a block.
 type Observer struct {
 	// OnOutcomes is called once the block's credits and settlements can be proven.
@@ -49,6 +50,10 @@ type Options struct {
 	Source   *upstream.Source
 	Index    *index.Index
 	Observer Observer
+	// Archives are asked for history before the upstream endpoints.
+	Archives []archive.Source
+	// ImportHistory, if set, adds the blocks that an earlier release has stored. It runs while the tip is followed.
+	ImportHistory func(context.Context, *archivestore.Store) error
 	// Retention is the age at which blocks may be removed. Zero keeps them forever.
 	Retention  time.Duration
 	Logger     *slog.Logger
@@ -85,14 +90,15 @@ type Follower struct {
 	headMutex     sync.Mutex
 	head, tip     atomic.Pointer[Tip]
 	downloadCount atomic.Int32
-	// unavailableUpstream holds the heights that the backfill has given up for now.
-	unavailableUpstream atomic.Pointer[eventlog.Ranges]
-	// hasUnlistedRanges is set while an endpoint that does not answer may have some of those.
-	hasUnlistedRanges atomic.Bool
-	// batchCopyHeight is the height up to which the unsettled batches of missing blocks are copied.
-	batchCopyHeight atomic.Uint64
-	// batchFailures holds the last failed download of each unexplained settlement's batch.
-	batchFailures atomic.Pointer[batchFailureMap]
+
+	// firstHeight is the height below which blocks have expired, or 0.
+	firstHeight atomic.Uint64
+	// unservedHeights holds the heights that were still missing after the last pass.
+	unservedHeights atomic.Pointer[eventlog.Ranges]
+	// recentMutex is held while recent blocks are copied.
+	recentMutex sync.Mutex
+	// hasAccumulator is used only by syncFiles.
+	hasAccumulator bool
 }
 
 // New returns a Follower whose tip has height 0 until Run hears from the ledger.
@@ -108,8 +114,11 @@ func New(options Options) *Follower {
 	f.tip.Store(&Tip{Replaced: make(chan struct{})})
 	f.head.Store(&Tip{Replaced: make(chan struct{}), completed: make(chan struct{})})
 	close(f.GetHead().completed)
-	f.unavailableUpstream.Store(new(eventlog.Ranges))
-	f.batchFailures.Store(new(batchFailureMap))
+	f.unservedHeights.Store(new(eventlog.Ranges))
+	f.hasAccumulator = options.Source.Identity().GenesisVersion >= protocol.Version4
+	if options.Retention > 0 {
+		options.Index.Archive.DeclareRetention()
+	}
 	f.metrics = newMetrics(f)
 	return f
 }
@@ -132,13 +141,15 @@ func (f *Follower) Run(ctx context.Context) error {
 			return nil
 		})
 	}
-	group.Go(func() error {
-		f.copyUnsettledBatches(ctx)
-		return nil
-	})
-	group.Go(func() error { return f.copySettledBatches(ctx) })
-	group.Go(func() error { return f.maintainHistory(ctx) })
-	group.Go(func() error { return f.Index.RunWriter(ctx) })
+	scrubArchive := func(ctx context.Context) error { return f.Index.Archive.RunScrub(ctx, f.reportDamage) }
+	for _, run := range []func(context.Context) error{f.Index.RunWriter, f.followRecentBlocks, f.maintainHistory, f.syncFiles, scrubArchive} {
+		group.Go(func() error {
+			if err := run(ctx); !errors.Is(err, context.Canceled) {
+				return err
+			}
+			return nil
+		})
+	}
 	return group.Wait()
 }
 
@@ -212,15 +223,4 @@ func (f *Follower) publishBlock(ctx context.Context, group *errgroup.Group, fres
 		defer close(head.completed)
 		return f.completeBlock(ctx, fresh, head, previousCompletion)
 	})
-}
-
-func (f *Follower) indexBlocks(blocks []*index.VerifiedBlock) error {
-	if err := f.Index.AddBlocks(blocks); err != nil {
-		return fmt.Errorf("index height %d of ledger %s: %w", blocks[0].Height(), f.Source.ID(), err)
-	}
-	for _, block := range blocks {
-		f.Observer.OnOutcomes(block)
-		f.Observer.OnExecutions(block)
-	}
-	return nil
 }

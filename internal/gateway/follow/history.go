@@ -3,313 +3,316 @@ package follow
 import (
 	"context"
 	"errors"
-	"fmt"
-	"math"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/archive"
+	"github.com/proofrelay/proofrelay/internal/archive/layout"
 	"github.com/proofrelay/proofrelay/internal/eventlog"
-	"github.com/proofrelay/proofrelay/internal/gateway/index"
 	"github.com/proofrelay/proofrelay/internal/gateway/upstream"
-	"github.com/proofrelay/proofrelay/lightclient"
+	"github.com/proofrelay/proofrelay/internal/poll"
+	"github.com/proofrelay/proofrelay/protocol"
 )
+
+// Every height below the tip that the index lacks is pending, whatever the cause: a new or restored directory, an
+// outage, or damage. A pass copies the pending heights to the gateway's own archive from the others, newest first, and
+// indexes whatever that archive has. Passes repeat until nothing is pending, and queries of those heights get a retryable
+// error meanwhile.
+//
+// There are two exceptions. A gateway with a retention needs no expired block. And nodes could delete the last copy of
+// a block before protocol version 4: once every upstream has answered that it lacks such a block, the height is recorded
+// as an old gap. Passes still ask for it.
 
 const (
-	// The backfill copies backfillWorkers windows of windowBlocks heights at a time.
-	backfillWorkers = 4
-	windowBlocks    = 32
-	// prunedRetryInterval is how often the backfill asks again for pruned heights, since an endpoint with a
-	// longer history may have been down.
-	prunedRetryInterval = time.Minute
-	syncInterval        = time.Second
-	// sweepsPerRetention is the number of times that a key is read before it expires.
-	sweepsPerRetention = 10
-	// maxFalseClaims bounds the downloads per gap that one endpoint's false ranges can cause.
-	maxFalseClaims = 32
+	syncInterval     = time.Second
+	maxRetryInterval = time.Minute
+	// windowBlocks are copied before the next older ones. That is enough for a reader to use all its workers.
+	windowBlocks = 16 * layout.SegmentBlocks
+	// indexPollInterval is how often the indexing looks for blocks while a copy adds them.
+	indexPollInterval = 50 * time.Millisecond
 )
 
-// errDownloadFailed leaves the rest of a gap to the next pass, so that one gap never blocks the others.
-var errDownloadFailed = errors.New("history download failed")
-
-// ListPendingHeights returns the heights that the backfill still expects to copy.
+// ListPendingHeights returns the heights up to the tip that the gateway still expects to index.
 func (f *Follower) ListPendingHeights() eventlog.Ranges {
-	pending := f.Index.GetRanges().Complement(eventlog.HeightRange{First: 1, Last: f.GetIndexedHeight()})
-	for _, heights := range *f.unavailableUpstream.Load() {
-		pending = pending.Subtract(heights)
-	}
-	return pending
+	return f.Index.GetRanges().Merge(f.Index.GetOldGaps()).Complement(f.getRetainedHeights())
 }
 
-// HasFailedUpstream reports whether an endpoint that has failed may have missing heights that are not pending.
-func (f *Follower) HasFailedUpstream() bool { return f.hasUnlistedRanges.Load() }
-
-// backfill copies missing heights and removes expired ones. One goroutine does both in turn, so that a sweep
-// never deletes keys of a block that is being added.
-type backfill struct {
-	*Follower
-	// mutex guards expiredHeight, prunedHeights and the writers of Follower.unavailableUpstream.
-	mutex sync.Mutex
-	// prunedHeights holds the requested heights that every validator has reported as pruned.
-	prunedHeights eventlog.Ranges
-	// listedHeights holds the gaps that were searched with the ranges of every validator. A validator that fails later
-	// does not make their copy incomplete again. Only copyGap uses it.
-	listedHeights eventlog.Ranges
-	// expiredHeight is the highest height that is known to be older than the retention period.
-	expiredHeight uint64
-	// passHeight is the tip at the start of the current pass over the gaps.
-	passHeight    uint64
-	hasPassFailed atomic.Bool
+// ListCopyingHeights returns the pending heights, except those that a finished pass could not get.
+func (f *Follower) ListCopyingHeights() eventlog.Ranges {
+	return f.ListPendingHeights().Overlap(f.unservedHeights.Load().Complement(f.getRetainedHeights()))
 }
 
+func (f *Follower) getRetainedHeights() eventlog.HeightRange {
+	return eventlog.HeightRange{First: max(f.firstHeight.Load(), 1), Last: f.GetIndexedHeight()}
+}
+
+// listMissingHeights returns the retained heights that neither the index nor the archive has.
+func (f *Follower) listMissingHeights() eventlog.Ranges {
+	retained := f.getRetainedHeights() // A height is in the ranges before it is the tip.
+	return f.Index.GetRanges().Merge(f.Index.Archive.GetSignedRanges()).Complement(retained)
+}
+
+// maintainHistory runs the passes and the retention in turn, so that a sweep never deletes keys that a pass is adding.
 func (f *Follower) maintainHistory(ctx context.Context) error {
-	b := &backfill{Follower: f}
+	if f.ImportHistory != nil {
+		if err := f.indexDuring(ctx, func(ctx context.Context) error { return f.ImportHistory(ctx, f.Index.Archive) }); err != nil {
+			return err
+		}
+		// The copied batches are imported after the blocks.
+		if err := f.Index.RetrySettlements(); err != nil {
+			return err
+		}
+	}
 	var sweptAt time.Time
-	for retriedAt := time.Now(); ctx.Err() == nil; {
+	var retry retrySchedule
+	for ctx.Err() == nil {
 		tip := f.GetTip()
-		b.passHeight = tip.Height
-		b.hasPassFailed.Store(false)
-		var err error
+		if err := f.indexDuring(ctx, func(context.Context) error { return nil }); err != nil {
+			return err
+		}
 		if f.Retention > 0 && tip.Height > 0 && time.Since(sweptAt) > f.Retention/sweepsPerRetention {
 			sweptAt = time.Now()
-			err = b.removeExpiredBlocks(ctx)
-		}
-		missing := f.ListPendingHeights().Intersect(eventlog.HeightRange{Last: tip.Height})
-		if time.Since(retriedAt) > prunedRetryInterval || f.hasUnlistedRanges.Load() {
-			retriedAt = time.Now()
-			missing = f.Index.GetRanges().Complement(eventlog.HeightRange{First: b.expiredHeight + 1, Last: tip.Height})
-		}
-		for _, gap := range slices.Backward(missing) {
-			if err == nil {
-				err = b.copyGap(ctx, gap)
-			}
-			if errors.Is(err, errDownloadFailed) {
-				b.hasPassFailed.Store(true)
-				err = nil
+			if err := f.removeExpiredBlocks(ctx); err != nil {
+				return err
 			}
 		}
-		if !b.hasPassFailed.Load() {
-			f.hasUnlistedRanges.Store(false)
-		}
-		if err = errors.Join(err, f.Index.Sync()); err != nil && ctx.Err() == nil {
-			return err
+		if tip.Height > 0 && retry.isDue(f.listMissingHeights(), len(f.Index.ListUnexplainedSettlements())) {
+			if err := f.runPass(ctx); err != nil {
+				return err
+			}
+			retry.recordAttempt(f.listMissingHeights(), len(f.Index.ListUnexplainedSettlements()))
 		}
 		waitForReplacement(ctx, tip, syncInterval)
 	}
 	return nil
 }
 
-// copyGap copies the heights of gap that an endpoint has, unless they are expired. A height stays pending until it is
-// copied or known to be unavailable, because operators retire an upstream gateway once none is pending.
-func (b *backfill) copyGap(ctx context.Context, gap eventlog.HeightRange) error {
-	lastMissing, err := b.copyBackward(ctx, gap)
-	if err != nil || lastMissing <= b.expiredHeight {
+// retrySchedule repeats an attempt at once if its work has changed, and otherwise with a growing delay.
+type retrySchedule struct {
+	missing          eventlog.Ranges
+	unexplainedCount int
+	delay            time.Duration
+	retryTime        time.Time
+}
+
+func (r *retrySchedule) isDue(missing eventlog.Ranges, unexplainedCount int) bool {
+	if len(missing) == 0 && unexplainedCount == 0 {
+		*r = retrySchedule{}
+		return false
+	}
+	if !slices.Equal(missing, r.missing) || unexplainedCount != r.unexplainedCount {
+		r.delay = 0
+		return true
+	}
+	return time.Now().After(r.retryTime)
+}
+
+func (r *retrySchedule) recordAttempt(missing eventlog.Ranges, unexplainedCount int) {
+	delay := min(max(r.delay*3/2, syncInterval), maxRetryInterval)
+	*r = retrySchedule{missing: missing, unexplainedCount: unexplainedCount, delay: delay, retryTime: time.Now().Add(delay)}
+}
+
+// indexDuring runs produce, which adds blocks to the archive, and returns once the index has all of the archive's.
+func (f *Follower) indexDuring(ctx context.Context, produce func(context.Context) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	producing, finishProducing := context.WithCancel(ctx)
+	defer finishProducing()
+	group.Go(func() error {
+		defer finishProducing()
+		return produce(ctx)
+	})
+	group.Go(func() error {
+		for ctx.Err() == nil {
+			isProduced := producing.Err() != nil
+			if hasProgressed, err := f.indexNewestGroup(); err != nil || (!hasProgressed && isProduced) {
+				return err
+			} else if !hasProgressed {
+				_ = poll.Sleep(producing, indexPollInterval)
+			}
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+func (f *Follower) indexNewestGroup() (hasProgressed bool, _ error) {
+	damaged, err := f.Index.Archive.RemoveDamaged()
+	if err != nil {
+		return false, err
+	}
+	f.reportDamage(damaged)
+	f.skipExpiredHeights()
+	bounds := f.getRetainedHeights()
+	if f.GetTip().Height == 0 {
+		bounds.Last = maxHeight // The archive is indexed even if no upstream answers.
+	}
+	unindexed := f.Index.ListUnindexedHeights(bounds)
+	if len(unindexed) == 0 {
+		return false, nil
+	}
+	blocks, err := f.Index.IndexArchivedBlocks(unindexed[len(unindexed)-1])
+	if err != nil {
+		return false, err
+	}
+	f.announceBlocks(blocks)
+	return len(blocks) > 0, nil
+}
+
+func (f *Follower) reportDamage(damaged eventlog.Ranges) {
+	if len(damaged) > 0 {
+		f.Logger.Warn("damaged blocks are removed from the archive, and are copied again", "heights", damaged.String())
+	}
+}
+
+// runPass returns an error only if the disk fails.
+func (f *Follower) runPass(ctx context.Context) error {
+	// The recent blocks come first, and are not downloaded twice.
+	if err := f.copyRecentBlocks(ctx); err != nil {
 		return err
 	}
-	// An endpoint's history can have gaps of its own.
-	rangeEnds, silentCount := b.Source.ListRangeEnds(ctx)
-	if silentCount > 0 && !b.listedHeights.Contains(lastMissing) {
-		b.recordUpstreamFailure(lastMissing, fmt.Errorf("%d upstream endpoints did not list their heights", silentCount))
+	if len(f.listMissingHeights()) == 0 && len(f.Index.ListUnexplainedSettlements()) == 0 {
+		return nil
 	}
-	if silentCount == len(b.Source.Endpoints()) {
-		return errDownloadFailed
+	tip := f.GetTip()
+	anchor, err := f.Source.FetchAnchor(ctx, tip.Height)
+	if err != nil {
+		f.logDownloadFailure(tip.Height, err)
+		return nil
 	}
-	falseClaimCounts := make(map[*client.Endpoint]int)
-	for _, claim := range slices.Backward(rangeEnds) {
-		last := claim.Height
-		if copied, isCopied := b.Index.GetRanges().FindRange(last); isCopied {
-			last = copied.First - 1
+	archives := f.Source.OpenArchives(ctx, f.Archives, tip.SetChanges)
+	if err := f.indexDuring(ctx, func(ctx context.Context) error { return f.copySegments(ctx, archives, anchor, tip.Height) }); err != nil {
+		return err
+	}
+	oldGaps, err := f.copyOldBlocks(ctx, archives, anchor, tip.Height)
+	if err == nil {
+		err = f.explainSettlements(ctx, archives, anchor)
+	}
+	if err != nil || ctx.Err() != nil {
+		return err
+	}
+	f.unservedHeights.Store(new(f.listMissingHeights().Intersect(eventlog.HeightRange{Last: tip.Height})))
+	return f.Index.AddOldGaps(oldGaps)
+}
+
+// copySegments copies the missing heights up to lastHeight that an archive claims to have.
+func (f *Follower) copySegments(ctx context.Context, archives *upstream.Archives, anchor *archive.Anchor, lastHeight uint64) error {
+	for ctx.Err() == nil {
+		claimed := f.listMissingHeights().Overlap(archives.Claimed).Intersect(eventlog.HeightRange{Last: lastHeight})
+		if len(claimed) == 0 {
+			return nil
 		}
-		if last < gap.First || last >= lastMissing || last <= b.expiredHeight || falseClaimCounts[claim.Endpoint] == maxFalseClaims {
-			continue
+		window := claimed[len(claimed)-1]
+		blockCount := uint64(windowBlocks)
+		if f.Retention > 0 {
+			blockCount = layout.SegmentBlocks
 		}
-		b.markUnavailableUpstream(eventlog.HeightRange{First: last + 1, Last: lastMissing})
-		if lastMissing, err = b.copyBackward(ctx, eventlog.HeightRange{First: gap.First, Last: last}); err != nil {
+		window.First = max(window.First, layout.GetSegmentHeights(max(window.Last, blockCount)-blockCount+1).First)
+		err := f.Index.Archive.Fill(ctx, archives.Reader, anchor, window)
+		if errors.Is(err, archive.ErrUnavailable) {
+			f.logDownloadFailure(window.First, err)
+		} else if err != nil && ctx.Err() == nil {
 			return err
 		}
-		if lastMissing == 0 {
-			break
+		// The index shows whether the window has reached the expired blocks.
+		for f.Retention > 0 && len(f.Index.ListUnindexedHeights(eventlog.HeightRange{First: max(window.First, f.firstHeight.Load()), Last: window.Last})) > 0 {
+			if poll.Sleep(ctx, indexPollInterval) != nil {
+				return nil
+			}
 		}
-		if lastMissing == claim.Height {
-			falseClaimCounts[claim.Endpoint]++
-		}
-	}
-	if silentCount == 0 && !b.Source.FollowsGateways() {
-		b.listedHeights = b.listedHeights.Union(gap)
-	}
-	if lastMissing > 0 {
-		b.markUnavailableUpstream(eventlog.HeightRange{First: gap.First, Last: lastMissing})
+		lastHeight = window.First - 1
 	}
 	return nil
 }
 
-// copyBackward copies gap from its end, until it reaches lastMissing, which is pruned upstream or expired. lastMissing
-// is 0 if it reached no such height.
-func (b *backfill) copyBackward(ctx context.Context, gap eventlog.HeightRange) (lastMissing uint64, err error) {
-	// One height comes first, so that a gap which is still pruned costs one request per endpoint.
-	if lastMissing, err = b.copyWindow(ctx, eventlog.HeightRange{First: gap.Last, Last: gap.Last}); err != nil || lastMissing > 0 {
-		return lastMissing, err
+// copyOldBlocks asks the upstreams' LedgerService for the missing blocks from before protocol version 4, since a node of that
+// time has no archive. It returns those that every upstream has said that it lacks.
+func (f *Follower) copyOldBlocks(
+	ctx context.Context, archives *upstream.Archives, anchor *archive.Anchor, lastHeight uint64,
+) (oldGaps eventlog.Ranges, _ error) {
+	if !anchor.IsBeforeAccumulator(lastHeight) {
+		lastHeight = anchor.Accumulator.FirstHeight - 1
 	}
-	b.markPending(eventlog.HeightRange{First: max(gap.First, b.expiredHeight+1), Last: gap.Last})
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(backfillWorkers)
-	var hasReachedEnd atomic.Bool
-	copyWindow := func(window eventlog.HeightRange) error {
-		missingHeight, err := b.copyWindow(ctx, window)
-		if missingHeight > 0 {
-			hasReachedEnd.Store(true)
-			b.mutex.Lock()
-			defer b.mutex.Unlock()
-			lastMissing = max(lastMissing, missingHeight)
-		}
-		return err
-	}
-	// A newer gap, from another jump of the tip, has the transfers that wallets wait for, and comes first.
-	isPreempted := func() bool {
-		pending := b.ListPendingHeights()
-		return len(pending) > 0 && pending[len(pending)-1].Last > b.passHeight
-	}
-	for last := gap.Last - 1; last >= gap.First && !hasReachedEnd.Load() && ctx.Err() == nil && !isPreempted(); {
-		window := eventlog.HeightRange{First: last - min(last-gap.First, windowBlocks-1), Last: last}
-		group.Go(func() error { return copyWindow(window) })
-		last = window.First - 1
-	}
-	err = group.Wait()
-	return lastMissing, err
-}
-
-// copyWindow copies window. If the available history starts within or after it, lastMissing is the
-// highest height that is not worth asking for.
-func (b *backfill) copyWindow(ctx context.Context, window eventlog.HeightRange) (lastMissing uint64, err error) {
-	for !window.IsEmpty() {
-		blocks, err := b.downloadWindow(ctx, window)
-		// A block from before the network file's validator set cannot be verified across a gap, or without its signers.
-		// An upstream gateway may have its only copy, so there it stays pending.
-		isUnverifiable := errors.Is(err, lightclient.ErrUntrustedValidators) && (window.First < window.Last || !b.Source.FollowsGateways())
-		b.recordMissingHeight(window.First, err)
-		if client.IsHistoryMissing(err) || isUnverifiable {
-			return b.copyWindowBackward(ctx, window)
-		}
+	for _, gap := range slices.Backward(f.listMissingHeights().Intersect(eventlog.HeightRange{Last: lastHeight})) {
+		rest, downloadErr, err := f.copyBackward(ctx, gap)
 		if err != nil {
-			b.logDownloadFailure(window.First, err)
-			return 0, errDownloadFailed
+			return nil, err
 		}
-		if err := b.indexBlocks(blocks); err != nil {
-			return 0, err
+		if errors.Is(downloadErr, client.ErrHistoryPruned) && archives.HasEveryUpstream {
+			oldGaps = oldGaps.Merge(archives.Claimed.Complement(rest))
 		}
-		if b.Retention > 0 && blocks[0].Header.Time().Before(b.getExpiryTime()) {
-			lastMissing = window.First
-			b.recordExpiry(lastMissing)
-		}
-		window.First += uint64(len(blocks))
 	}
-	return lastMissing, nil
+	return oldGaps, nil
 }
 
-// downloadWindow returns one or more blocks from the start of window. The next indexed block authenticates those from
-// before the network file's validator set.
-func (f *Follower) downloadWindow(ctx context.Context, window eventlog.HeightRange) ([]*index.VerifiedBlock, error) {
-	blockCount := int(window.Last-window.First) + 1
-	changes := f.GetTip().SetChanges
-	hasUnknownSigners := func(change *upstream.Header) bool {
-		return change.Height() >= window.First && f.Source.GetValidators(change.Header) == nil
-	}
-	later := f.Index.GetRanges().Intersect(eventlog.HeightRange{First: window.Last + 1, Last: math.MaxUint64})
-	if len(later) == 0 || !slices.ContainsFunc(changes, hasUnknownSigners) {
-		return f.Source.DownloadBlocks(ctx, nil, window.First, blockCount)
-	}
-	descendant, _, err := f.Index.ReadEvents(later[0].First)
-	if err != nil {
-		return nil, err
-	}
-	return f.Source.DownloadAncestors(ctx, descendant, changes, window.First, blockCount)
-}
-
-// copyWindowBackward is copyWindow for a window whose first height is pruned. Unlike a bisection, it requests only one
-// more pruned height. Each such request waits for the timeout of a silent endpoint, which may have the block.
-func (b *backfill) copyWindowBackward(ctx context.Context, window eventlog.HeightRange) (lastMissing uint64, err error) {
-	if window.First == window.Last {
-		return window.Last, nil
-	}
-	for height := window.Last; height >= window.First && lastMissing == 0 && err == nil; height-- {
-		lastMissing, err = b.copyWindow(ctx, eventlog.HeightRange{First: height, Last: height})
-	}
-	return lastMissing, err
-}
-
-// recordMissingHeight records a download of height that has failed with err. A validator that fails after it has reported
-// height as pruned does not make the copy incomplete again.
-func (b *backfill) recordMissingHeight(height uint64, err error) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if errors.Is(err, client.ErrHistoryPruned) && !b.Source.FollowsGateways() {
-		b.prunedHeights = b.prunedHeights.Union(eventlog.HeightRange{First: height, Last: height})
-	}
-	if errors.Is(err, client.ErrArchiveUnavailable) && !b.prunedHeights.Contains(height) {
-		b.recordUpstreamFailure(height, err)
-	}
-}
-
-// recordUpstreamFailure keeps the copy incomplete, and makes the next pass request every missing height, because an
-// endpoint that has failed may have the only copy of height.
-func (b *backfill) recordUpstreamFailure(height uint64, err error) {
-	b.logDownloadFailure(height, err)
-	b.hasPassFailed.Store(true)
-	b.hasUnlistedRanges.Store(true)
-}
-
-func (b *backfill) markUnavailableUpstream(heights eventlog.HeightRange) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.unavailableUpstream.Store(new(b.unavailableUpstream.Load().Union(heights)))
-}
-
-func (b *backfill) markPending(heights eventlog.HeightRange) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.unavailableUpstream.Store(new(b.unavailableUpstream.Load().Subtract(heights)))
-}
-
-func (b *backfill) recordExpiry(height uint64) {
-	b.markUnavailableUpstream(eventlog.HeightRange{First: 1, Last: height})
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.expiredHeight = max(b.expiredHeight, height)
-}
-
-// getExpiryTime returns the time before which blocks have expired. They may be the only copies, so both the local clock and
-// the consensus time of the tip, which must exist, have to show their age.
-func (b *backfill) getExpiryTime() time.Time {
-	now := time.Now()
-	if tipTime := b.GetTip().Header.Time(); tipTime.Before(now) {
-		now = tipTime
-	}
-	return now.Add(-b.Retention)
-}
-
-// removeExpiredBlocks keeps the latest block, however old it is.
-func (b *backfill) removeExpiredBlocks(ctx context.Context) error {
-	ranges := b.Index.GetRanges()
-	if len(ranges) == 0 {
-		return nil
-	}
-	var keptHeight uint64
-	for _, heights := range ranges {
-		firstRecent, err := b.Index.FindHeightByConsensusTime(heights, b.getExpiryTime())
+// explainSettlements stores the batches of settlements from before protocol version 4 whose saving blocks are lost or
+// expired. Such a settlement names no account or amount.
+func (f *Follower) explainSettlements(ctx context.Context, archives *upstream.Archives, anchor *archive.Anchor) error {
+	for _, settled := range f.Index.ListUnexplainedSettlements() {
+		sent, err := f.Index.FindDeliveredBatch(&settled.Batch)
 		if err != nil {
 			return err
 		}
-		if firstRecent > heights.First {
-			keptHeight = min(firstRecent, ranges[len(ranges)-1].Last)
+		if sent == nil {
+			sent = f.downloadSentBatch(ctx, archives, anchor, settled.Batch)
+		}
+		if sent == nil {
+			continue
+		}
+		if err := f.Index.AddCopiedBatch(sent); err != nil {
+			return err
 		}
 	}
-	if keptHeight <= ranges[0].First {
+	return nil
+}
+
+// downloadSentBatch returns nil if no archive serves batch.
+func (f *Follower) downloadSentBatch(ctx context.Context, archives *upstream.Archives, anchor *archive.Anchor, batch protocol.BatchHeader) *protocol.BatchSent {
+	if !archives.Claimed.Contains(batch.SourceHeight) {
+		sent, _ := archives.ReadCopiedBatch(ctx, batch)
+		return sent
+	}
+	block, err := archives.ReadBlock(ctx, anchor, batch.SourceHeight, []protocol.EventKind{protocol.EventBatchSent})
+	if err != nil {
+		f.logDownloadFailure(batch.SourceHeight, err)
 		return nil
 	}
-	b.recordExpiry(keptHeight - 1)
-	return b.Index.PruneBelow(ctx, keptHeight)
+	for _, encoded := range block.Events {
+		if id, _ := encoded.GetBatchID(); encoded.Body != nil && id == batch.BatchID {
+			event, _ := protocol.DecodeEvent(encoded.Kind, encoded.Body)
+			sent, _ := event.(*protocol.BatchSent)
+			return sent
+		}
+	}
+	return nil
+}
+
+// syncFiles makes the written blocks durable every syncInterval. Nothing waits for that, because a lost block is copied again.
+func (f *Follower) syncFiles(ctx context.Context) error {
+	for poll.Sleep(ctx, syncInterval) == nil {
+		if err := f.detectAccumulator(ctx); err != nil {
+			return err
+		}
+		if err := f.Index.Sync(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// detectAccumulator tells the archive when a network that began earlier has reached protocol version 4.
+func (f *Follower) detectAccumulator(ctx context.Context) error {
+	tip := f.GetTip()
+	if f.hasAccumulator || tip.Height == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, syncInterval)
+	defer cancel()
+	anchor, err := f.Source.FetchAnchor(ctx, tip.Height)
+	if f.hasAccumulator = err == nil && anchor.Accumulator.FirstHeight != 0; !f.hasAccumulator {
+		return nil
+	}
+	return f.Index.Archive.SetFirstHeight(anchor.Accumulator.FirstHeight)
 }

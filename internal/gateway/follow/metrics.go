@@ -5,8 +5,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-
-	"github.com/proofrelay/proofrelay/internal/eventlog"
 )
 
 type metrics struct {
@@ -28,23 +26,13 @@ func newMetrics(f *Follower) metrics {
 	addGauge(
 		"proofrelay_gateway_indexed_blocks",
 		"Blocks in the index.",
-		func() float64 { return countHeights(f.Index.GetRanges()) },
+		func() float64 { return float64(f.Index.GetRanges().Count()) },
 	)
-	addGauge("proofrelay_gateway_backfill_blocks", "Past blocks that remain to be copied; NaN until the latest height is known.", func() float64 {
+	addGauge("proofrelay_gateway_backfill_blocks", "Past blocks that remain to be copied and indexed; NaN until the latest height is known.", func() float64 {
 		if f.GetTip().Height == 0 {
 			return math.NaN()
 		}
-		pending := f.ListPendingHeights()
-		if f.hasUnlistedRanges.Load() {
-			pending = f.Index.GetRanges().Complement(eventlog.HeightRange{First: 1, Last: f.GetTip().Height})
-		}
-		for _, heights := range f.listMissingBatchHeights(isUnavailableUpstream) {
-			pending = pending.Union(heights)
-		}
-		if lastMissing, isPending := f.findPendingBatchCopy(); isPending {
-			pending = pending.Union(eventlog.HeightRange{First: lastMissing, Last: lastMissing})
-		}
-		return countHeights(pending)
+		return float64(f.ListPendingHeights().Count())
 	})
 	addGauge("proofrelay_gateway_disk_available_bytes", "Free space of the index's file system.", func() float64 {
 		return float64(f.Index.GetAvailableBytes())
@@ -54,11 +42,4 @@ func newMetrics(f *Follower) metrics {
 		Help:    "Time from a block's votes until the gateway can prove its credits.",
 		Buckets: prometheus.ExponentialBuckets(0.01, 2, 12),
 	})}
-}
-
-func countHeights(ranges eventlog.Ranges) (count float64) {
-	for _, heights := range ranges {
-		count += float64(heights.Last - heights.First + 1)
-	}
-	return count
 }

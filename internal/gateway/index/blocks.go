@@ -8,6 +8,9 @@ import (
 	"slices"
 	"time"
 
+	"connectrpc.com/connect"
+
+	"github.com/proofrelay/proofrelay/internal/archive/archivestore"
 	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/fileio/disk"
 	"github.com/proofrelay/proofrelay/lightclient"
@@ -21,35 +24,6 @@ type directory struct {
 	// hasEntryTree is false for a version 1 block. entryTree leads to Trailer.EntriesRoot.
 	hasEntryTree bool
 	entryTree    protocol.MerkleTree
-}
-
-func newDirectoryCache() *eventlog.BlockCache[*directory] {
-	return eventlog.NewBlockCache[*directory]()
-}
-
-func encodeDirectory(header []byte, events []eventlog.EventInfo, entryHashes []protocol.Hash) []byte {
-	buffer := protocol.AppendUvarint(protocol.AppendBytes(nil, header), uint64(len(events)))
-	for index, event := range events {
-		buffer = append(append(append(buffer, byte(event.Kind)), event.BodyHash[:]...), entryHashes[index][:]...)
-		buffer = protocol.AppendBatchID(protocol.AppendUvarint(buffer, event.BodySize), event.BatchID)
-	}
-	return buffer
-}
-
-func decodeDirectory(encoded []byte) (*directory, error) {
-	reader := protocol.NewReader(encoded)
-	header := reader.ReadBytes("header", protocol.MaxHeaderSize)
-	events := make([]eventlog.EventInfo, reader.ReadListCount("events", len(encoded), 2*protocol.HashSize))
-	entryHashes := make([]protocol.Hash, len(events))
-	for index := range events {
-		event := &events[index]
-		event.Kind = protocol.EventKind(reader.ReadUint8("kind"))
-		event.BodyHash = reader.ReadHash("body_hash")
-		entryHashes[index] = reader.ReadHash("entry_hash")
-		event.BodySize = reader.ReadUvarint("body_size")
-		event.BatchID = reader.ReadBatchID()
-	}
-	return newDirectory(header, events, entryHashes), reader.Finish()
 }
 
 func newDirectory(header []byte, events []eventlog.EventInfo, entryHashes []protocol.Hash) *directory {
@@ -90,14 +64,32 @@ func (x *Index) loadDirectory(height uint64) (*directory, error) {
 	if block := x.tail.Load().findBlock(height); block != nil {
 		return block.directory, nil
 	}
+	if height < x.firstHeight.Load() {
+		return nil, x.describeMissingHeight(height)
+	}
 	return x.directories.GetOrLoad(height, func() (*directory, int, error) {
-		encoded, err := x.readBlockKey(height, tableDirectory.EncodeKey(height))
+		head, err := x.Archive.GetHead(height)
 		if err != nil {
-			return nil, 0, err
+			return nil, 0, x.convertArchiveError(height, err)
 		}
-		decoded, err := decodeDirectory(encoded)
-		return decoded, len(decoded.events), err
+		header, err := x.Archive.GetSignedHeader(height)
+		return newDirectory(header, head.Events, head.EntriesHashes), len(head.Events), x.convertArchiveError(height, err)
 	})
+}
+
+// ErrDamaged is the retryable error of a read that found a damaged block. The follower then copies that block again.
+var ErrDamaged = errors.New("damaged, and is being repaired")
+
+// convertArchiveError also hides the paths in err from clients.
+func (x *Index) convertArchiveError(height uint64, err error) error {
+	switch {
+	case errors.Is(err, archivestore.ErrNotStored) && x.GetRanges().Contains(height), errors.Is(err, archivestore.ErrDamaged):
+		return connect.NewError(connect.CodeUnavailable, fmt.Errorf("the gateway's copy of height %d of ledger %s is %w", height, x.ledgerID, ErrDamaged))
+	case errors.Is(err, archivestore.ErrNotStored):
+		return x.describeMissingHeight(height)
+	default:
+		return err
+	}
 }
 
 func (x *Index) readEvent(position eventlog.EventPosition, kind protocol.EventKind) (protocol.Event, error) {
@@ -114,7 +106,11 @@ func (x *Index) readEvent(position eventlog.EventPosition, kind protocol.EventKi
 func (x *Index) readBody(position eventlog.EventPosition) ([]byte, error) {
 	block := x.tail.Load().findBlock(position.Height)
 	if block == nil {
-		return x.readBlockKey(position.Height, encodeBodyKey(position))
+		bodies, err := x.Archive.ReadEventBodies(position.Height, []int{position.EventIndex})
+		if err != nil {
+			return nil, x.convertArchiveError(position.Height, err)
+		}
+		return bodies[0], nil
 	}
 	if body := block.encodedEvents[position.EventIndex].Body; body != nil {
 		return body, nil
@@ -182,76 +178,70 @@ func (x *Index) ReadEvents(height uint64, kinds ...protocol.EventKind) (*lightcl
 
 // blockStamp is a value of tableTime.
 type blockStamp struct {
-	time    time.Time
-	version protocol.Version
+	time, headerTime time.Time
+	version          protocol.Version
 }
 
 func (x *Index) readStamp(height uint64) (blockStamp, error) {
+	var commitMilliseconds, version, headerMilliseconds uint64
+	var err error
 	if block := x.tail.Load().findBlock(height); block != nil {
-		return blockStamp{time: time.UnixMilli(block.Header.CommitTime().UnixMilli()).UTC(), version: block.Header.Trailer.Version()}, nil
+		commitMilliseconds, headerMilliseconds = uint64(block.Header.CommitTime().UnixMilli()), uint64(block.Header.Time().UnixMilli())
+		version = uint64(block.Header.Trailer.Version())
+	} else {
+		var encoded []byte
+		if encoded, err = x.readBlockKey(height, tableTime.EncodeKey(height)); err == nil {
+			err = disk.DecodeIntegers(encoded, &commitMilliseconds, &version, &headerMilliseconds)
+		}
 	}
-	var milliseconds, version uint64
-	encoded, err := x.readBlockKey(height, tableTime.EncodeKey(height))
-	if err == nil {
-		err = disk.DecodeIntegers(encoded, &milliseconds, &version)
-	}
-	return blockStamp{time: time.UnixMilli(int64(milliseconds)).UTC(), version: protocol.Version(version)}, err
+	return blockStamp{
+		time: time.UnixMilli(int64(commitMilliseconds)).UTC(), headerTime: time.UnixMilli(int64(headerMilliseconds)).UTC(),
+		version: protocol.Version(version),
+	}, err
 }
 
 // FindHeightByTime returns the first of heights, which must be indexed, whose commit time is not before
 // instant, or heights.Last + 1.
 func (x *Index) FindHeightByTime(heights eventlog.HeightRange, instant time.Time) (uint64, error) {
-	return searchHeights(heights, instant, x.readCommitTime)
+	return searchTimes(heights, instant, x.GetBlockTime)
 }
 
 // FindHeightByConsensusTime is FindHeightByTime for the time that the next header records. A commit time depends on the
 // votes that an endpoint chose to serve, most of which can be those of a minority of the voting power.
 func (x *Index) FindHeightByConsensusTime(heights eventlog.HeightRange, instant time.Time) (uint64, error) {
-	return searchHeights(heights, instant, x.readStatementTime)
-}
-
-func (x *Index) readCommitTime(height uint64) (time.Time, error) {
-	stamp, err := x.readStamp(height)
-	return stamp.time, err
+	return searchTimes(heights, instant, x.readStatementTime)
 }
 
 // readStatementTime returns the time that statement.Range defines for the block at height. Without the next header,
 // it estimates one that is not before the time of the previous block.
 func (x *Index) readStatementTime(height uint64) (time.Time, error) {
-	header, err := x.readUncachedHeader(height + 1)
-	if err == nil {
-		return header.Time().Truncate(time.Millisecond).UTC(), nil
+	stamp, err := x.readStamp(height + 1)
+	if !errors.Is(err, eventlog.ErrPruned) {
+		return stamp.headerTime, err
 	}
-	if errors.Is(err, eventlog.ErrPruned) {
-		header, err = x.readUncachedHeader(height)
+	if stamp, err = x.readStamp(height); stamp.time.After(stamp.headerTime) {
+		return stamp.time, err
 	}
-	if err != nil {
-		return time.Time{}, err
-	}
-	return time.UnixMilli(max(header.Time().UnixMilli(), header.CommitTime().UnixMilli())).UTC(), nil
+	return stamp.headerTime, err
 }
 
-// readUncachedHeader decodes only the start of a directory, so a statement builds no entry tree and evicts none.
-func (x *Index) readUncachedHeader(height uint64) (*lightclient.Header, error) {
-	if block := x.tail.Load().findBlock(height); block != nil {
-		return block.Header, nil
-	}
-	encoded, err := x.readBlockKey(height, tableDirectory.EncodeKey(height))
-	if err != nil {
-		return nil, err
-	}
-	return lightclient.DecodeHeader(protocol.NewReader(encoded).ReadBytes("header", protocol.MaxHeaderSize))
+// searchTimes returns the first of heights whose result of readTime is not before instant, or heights.Last + 1.
+func searchTimes(heights eventlog.HeightRange, instant time.Time, readTime func(uint64) (time.Time, error)) (uint64, error) {
+	return searchHeights(heights, func(height uint64) (bool, error) {
+		blockTime, err := readTime(height)
+		return blockTime.Before(instant), err
+	})
 }
 
-// searchHeights returns the first of heights whose result of readTime is not before instant, or heights.Last + 1.
-func searchHeights(heights eventlog.HeightRange, instant time.Time, readTime func(uint64) (time.Time, error)) (uint64, error) {
+// searchHeights returns the first of heights for which isBefore is false, or heights.Last + 1.
+func searchHeights(heights eventlog.HeightRange, isBefore func(height uint64) (bool, error)) (uint64, error) {
 	for !heights.IsEmpty() {
 		middle := heights.First + (heights.Last-heights.First)/2
-		blockTime, err := readTime(middle)
+		isMiddleBefore, err := isBefore(middle)
 		if err != nil {
 			return 0, err
 		}
-		if blockTime.Before(instant) {
+		if isMiddleBefore {
 			heights.First = middle + 1
 		} else {
 			heights.Last = middle - 1
@@ -309,7 +299,7 @@ func (x *Index) FindBatchEvents(
 ) ([]eventlog.EventPosition, eventlog.Ranges, error) {
 	searched := x.GetRanges()
 	positions, err := x.findOutcomes(kind, id, 0)
-	searched = x.excludePruned(searched)
+	searched = x.excludeRemoved(searched)
 	isUnsearched := func(position eventlog.EventPosition) bool { return !searched.Contains(position.Height) }
 	return slices.DeleteFunc(slices.Clone(positions), isUnsearched), searched, err
 }

@@ -3,41 +3,37 @@ package index
 import (
 	"errors"
 
+	"github.com/proofrelay/proofrelay/internal/archive/archivestore"
 	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/statement"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// AddCopiedBatch stores a result of client.Ledger.GetSentBatch, whose block the index lacks. A settlement names no sender
-// or amount, so its balance changes need the batch.
+// Before protocol version 4, a settlement names no sender or amount, so its balance changes need the batch. If the block
+// that sent it is lost or expired, the archive has a copy of the batch instead.
+
+// AddCopiedBatch stores a batch whose block the index lacks.
 func (x *Index) AddCopiedBatch(sent *protocol.BatchSent) error {
-	batch := x.disk.NewBatch()
-	batch.Set(encodeCopiedBatchKey(sent.Batch.SourceHeight, sent.Batch.BatchID), protocol.EncodeEvent(sent).Body)
-	if err := x.disk.CommitUnsynced(batch); err != nil {
+	if err := x.Archive.PutCopiedBatch(sent); err != nil {
 		return err
 	}
-	return x.retrySettlements()
+	return x.RetrySettlements()
 }
 
-// FindSentBatch is ReadSentBatch that also finds a batch of AddCopiedBatch.
+// FindSentBatch is ReadSentBatch that also finds a copied batch.
 func (x *Index) FindSentBatch(height uint64, id protocol.BatchID) (*protocol.BatchSent, error) {
 	// The block has all packets, and a copy may not.
-	body, err := x.readBlockKey(height, encodeCopiedBatchKey(height, id))
 	if sent, err := x.ReadSentBatch(height, id); !errors.Is(err, eventlog.ErrPruned) {
 		return sent, err
 	}
-	if err != nil {
-		return nil, err
+	sent, err := x.Archive.GetCopiedBatch(height, id)
+	if errors.Is(err, archivestore.ErrNotStored) || errors.Is(err, archivestore.ErrDamaged) {
+		return nil, x.describeMissingHeight(height)
 	}
-	event, err := protocol.DecodeEvent(protocol.EventBatchSent, body)
-	if err != nil {
-		return nil, err
-	}
-	return event.(*protocol.BatchSent), nil
+	return sent, err
 }
 
-// ListUnexplainedSettlements returns the settlements that some statement cannot span without AddCopiedBatch. A settlement
-// has the same pointer in every call.
+// ListUnexplainedSettlements returns the settlements that some statement cannot span without AddCopiedBatch.
 func (x *Index) ListUnexplainedSettlements() (events []*protocol.BatchSettled) {
 	for _, entry := range x.coverage.Load().unresolved {
 		if !entry.hasChanges && statement.NeedsSentBatch(entry.Event, true) {
@@ -50,7 +46,7 @@ func (x *Index) ListUnexplainedSettlements() (events []*protocol.BatchSettled) {
 // FindDeliveredBatch returns batch with the packets of the counterparty's BatchReceived, or nil if none is stored.
 func (x *Index) FindDeliveredBatch(batch *protocol.BatchHeader) (*protocol.BatchSent, error) {
 	received, err := x.counterparty.FindDelivery(batch)
-	if errors.Is(err, eventlog.ErrPruned) {
+	if errors.Is(err, eventlog.ErrPruned) || errors.Is(err, ErrDamaged) {
 		return nil, nil
 	}
 	if err != nil || received == nil {
@@ -61,8 +57,4 @@ func (x *Index) FindDeliveredBatch(batch *protocol.BatchHeader) (*protocol.Batch
 		return &protocol.BatchSent{Batch: *batch, Packets: received.Packets}, nil
 	}
 	return nil, nil
-}
-
-func encodeCopiedBatchKey(sourceHeight uint64, id protocol.BatchID) []byte {
-	return tableCopiedBatch.EncodeKey(sourceHeight, id.StreamID, id.BatchIndex)
 }

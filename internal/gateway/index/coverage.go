@@ -59,6 +59,7 @@ func decodeCoverage(encoded []byte) (*coverage, error) {
 }
 
 func (x *Index) loadCoverage() error {
+	x.ranges.Store(new(eventlog.Ranges))
 	loaded := new(coverage)
 	encoded, err := x.disk.Get(tableCoverage.EncodeKey())
 	if err == nil {
@@ -72,19 +73,33 @@ func (x *Index) loadCoverage() error {
 	for index := range loaded.unresolved {
 		entry := &loaded.unresolved[index]
 		if entry.Height != joinedHeight {
-			if joined, err = x.readSettlements(entry.Height); err != nil {
+			joinedHeight = entry.Height
+			if joined, err = x.readSettlements(entry.Height); err != nil && !isUnreadable(err) {
 				return err
 			}
-			joinedHeight = entry.Height
 		}
+		// Such a height is indexed again once the archive has its block.
 		if entry.Settlement = joined[entry.EventIndex]; entry.Event == nil {
-			return fmt.Errorf("%w: event %d of height %d is not a settlement", disk.ErrCorrupt, entry.EventIndex, entry.Height)
+			loaded.ranges = loaded.ranges.Subtract(eventlog.HeightRange{First: entry.Height, Last: entry.Height})
 		}
 	}
+	loaded.unresolved = slices.DeleteFunc(loaded.unresolved, func(entry settlement) bool { return !loaded.ranges.Contains(entry.Height) })
+	oldGaps, err := x.readRanges(tableOldGaps)
+	if err != nil {
+		return err
+	}
+	x.oldGaps.Store(&oldGaps)
 	x.coverage.Store(loaded)
-	x.ranges.Store(&loaded.ranges)
-	x.recentIDs.state.Store(&filterState{lastUnfilteredHeight: x.GetLatestRange().Last})
-	return x.retrySettlements()
+	x.refreshRanges()
+	x.recentIDs.state.Store(new(filterState))
+	if lastIndex := len(loaded.ranges) - 1; lastIndex >= 0 {
+		x.recentIDs.state.Load().lastUnfilteredHeight = loaded.ranges[lastIndex].Last
+	}
+	return x.RetrySettlements()
+}
+
+func isUnreadable(err error) bool {
+	return errors.Is(err, eventlog.ErrPruned) || errors.Is(err, ErrDamaged)
 }
 
 // readSettlements returns the settlements of a stored block by event index.
@@ -123,8 +138,11 @@ func (x *Index) storeCoverage(next *coverage) error {
 	return nil
 }
 
-// Sync makes all added blocks durable. Nothing waits for that, because a lost block is downloaded again.
+// Sync makes all written blocks durable.
 func (x *Index) Sync() error {
+	if err := x.Archive.Sync(); err != nil {
+		return err
+	}
 	batch := x.disk.NewBatch()
 	// Pebble does not sync for an empty batch. No table has this key.
 	batch.Delete([]byte{0})
@@ -134,10 +152,44 @@ func (x *Index) Sync() error {
 // GetRanges returns exactly the indexed heights.
 func (x *Index) GetRanges() eventlog.Ranges { return *x.ranges.Load() }
 
-func (x *Index) updateRanges(change func(eventlog.Ranges) eventlog.Ranges) {
-	x.tailMutex.Lock()
-	defer x.tailMutex.Unlock()
-	x.ranges.Store(new(change(x.GetRanges())))
+// refreshRanges applies a change of the coverage or of the archive to GetRanges.
+func (x *Index) refreshRanges() { x.updateTail(func(blocks tail) tail { return blocks }) }
+
+// GetOldGaps returns the heights of AddOldGaps. Some may have been indexed since.
+func (x *Index) GetOldGaps() eventlog.Ranges { return *x.oldGaps.Load() }
+
+// AddOldGaps records heights from before protocol version 4 that every upstream has said that it lacks.
+func (x *Index) AddOldGaps(heights eventlog.Ranges) error {
+	x.coverageMutex.Lock()
+	defer x.coverageMutex.Unlock()
+	merged := x.GetOldGaps().Merge(heights)
+	if slices.Equal(merged, x.GetOldGaps()) {
+		return nil
+	}
+	batch := x.disk.NewBatch()
+	writeRanges(batch, tableOldGaps, merged)
+	if err := x.disk.Commit(batch); err != nil {
+		return err
+	}
+	x.oldGaps.Store(&merged)
+	return nil
+}
+
+// readRanges returns the heights under the only key of table.
+func (x *Index) readRanges(table disk.Table) (eventlog.Ranges, error) {
+	encoded, err := x.disk.Get(table.EncodeKey())
+	if errors.Is(err, disk.ErrNotFound) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	decoded, err := decodeCoverage(encoded)
+	return decoded.ranges, err
+}
+
+func writeRanges(batch disk.Batch, table disk.Table, ranges eventlog.Ranges) {
+	batch.Set(table.EncodeKey(), (&coverage{ranges: ranges}).encode())
 }
 
 // GetLatestRange returns the newest indexed heights that have no gap. It is empty before the first block.
@@ -158,21 +210,12 @@ func (x *Index) extendCoverage(heights eventlog.Ranges, settlements []settlement
 	isAffected := func(entry *settlement) bool {
 		return heights.Contains(entry.Height) || heights.Contains(entry.sourceHeight)
 	}
-	addHeights := func(ranges eventlog.Ranges) eventlog.Ranges {
-		for _, added := range heights {
-			ranges = ranges.Union(added)
-		}
-		return ranges
-	}
-	if err := x.resolveSettlements(addHeights(previous.ranges), slices.Concat(previous.unresolved, settlements), isAffected); err != nil {
-		return err
-	}
-	x.updateRanges(addHeights)
-	return nil
+	defer x.refreshRanges()
+	return x.resolveSettlements(previous.ranges.Merge(heights), slices.Concat(previous.unresolved, settlements), isAffected)
 }
 
-// retrySettlements writes the balance changes of the unresolved settlements whose batches have been copied.
-func (x *Index) retrySettlements() error {
+// RetrySettlements writes the balance changes of the unresolved settlements whose batches have been copied.
+func (x *Index) RetrySettlements() error {
 	x.coverageMutex.Lock()
 	defer x.coverageMutex.Unlock()
 	previous := x.coverage.Load()
@@ -214,7 +257,7 @@ func (x *Index) writeSettlement(batch disk.Batch, entry *settlement) error {
 	}
 	hasBlock := err == nil
 	sent, err := x.FindSentBatch(entry.sourceHeight, entry.Event.Batch.BatchID)
-	if err != nil && !errors.Is(err, eventlog.ErrPruned) {
+	if err != nil && !isUnreadable(err) {
 		return err
 	}
 	if err != nil || (!hasBlock && !statement.HasSettledPackets(entry.Event, sent)) {

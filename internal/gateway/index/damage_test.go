@@ -1,6 +1,7 @@
 package index
 
 import (
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -9,10 +10,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-func TestErrorOfADamagedDatabaseFileNamesTheRepair(t *testing.T) {
+func TestDamagedDatabaseIsRebuiltFromTheArchive(t *testing.T) {
+	h := buildHistory(t)
+	query := StatementQuery{Address: getAddress(0), Limit: 100}
+	expectedRows := readAllRows(t, indexPair(t, h.Pair), query)
 	for name, test := range map[string]struct {
 		pattern    string
 		damageFile func(path string) error
@@ -30,21 +35,40 @@ func TestErrorOfADamagedDatabaseFileNamesTheRepair(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			directory, route, logger := t.TempDir(), protocol.Route{SourceID: "kestrel"}, slog.New(slog.DiscardHandler)
+			directory := t.TempDir()
+			openPair := func() [2]*Index {
+				route := protocol.Route{SourceID: "kestrel", DestinationID: "osprey"}
+				indexes, err := OpenPair(Options{Filesystem: vfs.Default, Directory: directory, Route: route, Logger: slog.New(slog.DiscardHandler)})
+				require.NoError(t, err)
+				return indexes
+			}
 			// The second open flushes the log of the first to a table.
 			for range 2 {
-				x, err := openIndex(vfs.Default, directory, route, logger)
-				require.NoError(t, err)
-				require.NoError(t, x.Close())
+				indexes := openPair()
+				if len(indexes[0].GetRanges()) == 0 {
+					addHeights(t, indexes[0], h.Kestrel, listHeights(h.Kestrel)...)
+					addHeights(t, indexes[1], h.Osprey, listHeights(h.Osprey)...)
+				}
+				require.NoError(t, errors.Join(indexes[0].Close(), indexes[1].Close()))
 			}
-			paths, err := filepath.Glob(filepath.Join(directory, "kestrel", "*", test.pattern))
+			paths, err := filepath.Glob(filepath.Join(directory, "kestrel", databaseName, "*", test.pattern))
 			require.NoError(t, err)
 			require.NotEmpty(t, paths)
 			for _, path := range paths {
 				require.NoError(t, test.damageFile(path))
 			}
-			_, err = openIndex(vfs.Default, directory, route, logger)
-			require.ErrorContains(t, err, "move "+filepath.Join(directory, "kestrel")+" aside")
+			indexes := openPair()
+			// Damage that only a read finds takes one more start.
+			if _, err := indexes[0].ReadStatement(query); err != nil {
+				require.Error(t, errors.Join(indexes[0].Close(), indexes[1].Close()))
+				indexes = openPair()
+			}
+			unindexed := indexes[0].ListUnindexedHeights(eventlog.HeightRange{First: 1, Last: h.Kestrel.Height()})
+			require.Equal(t, eventlog.Ranges{{First: 1, Last: h.Kestrel.Height()}}, unindexed)
+			_, err = indexes[0].IndexArchivedBlocks(unindexed[0])
+			require.NoError(t, err)
+			require.Equal(t, expectedRows, readAllRows(t, indexes[0], query))
+			require.NoError(t, errors.Join(indexes[0].Close(), indexes[1].Close()))
 		})
 	}
 }

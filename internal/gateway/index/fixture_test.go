@@ -72,7 +72,7 @@ func buildHistoryAt(t testing.TB, version protocol.Version) *history {
 
 func openIndexes(t require.TestingT, filesystem vfs.FS) (indexes [2]*Index, closeIndexes func()) {
 	route := protocol.Route{NetworkID: protocol.Hash{1}, SourceID: "kestrel", DestinationID: "osprey"}
-	indexes, err := OpenPair(filesystem, "data", route, slog.New(slog.DiscardHandler))
+	indexes, err := OpenPair(Options{Filesystem: filesystem, Directory: "data", Route: route, Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
 	return indexes, func() {
 		require.NoError(t, indexes[0].Close())

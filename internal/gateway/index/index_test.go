@@ -18,7 +18,7 @@ import (
 )
 
 func getRefreshedTransaction(t *testing.T, x *Index, id protocol.Hash) *Transaction {
-	transaction, err := x.GetTransaction(id)
+	transaction, err := x.GetInclusion(id)
 	require.NoError(t, err)
 	require.NotNil(t, transaction)
 	require.NoError(t, transaction.RefreshOutcome())
@@ -129,7 +129,6 @@ func TestPruningRemovesEveryKeyOfExpiredBlocksAndNoOther(t *testing.T) {
 	}
 	pruned := indexPair(t, h.Pair)
 	getRefreshedTransaction(t, pruned, h.acknowledgedID)
-	// An unsettled transfer pins its block until its settlement expires too.
 	indexedHeight := h.Kestrel.Height()
 	h.RelayUntilIdle()
 	commitOperations(t, h.Kestrel, h.Kestrel.BuildTransfer(1))
@@ -157,7 +156,7 @@ func TestDirectoryOfAnotherNetworkOrFormatIsRefused(t *testing.T) {
 	filesystem := vfs.NewMem()
 	reopen := func(networkID protocol.Hash) error {
 		route := protocol.Route{NetworkID: networkID, SourceID: "kestrel", DestinationID: "osprey"}
-		_, err := OpenPair(filesystem, "data", route, slog.New(slog.DiscardHandler))
+		_, err := OpenPair(Options{Filesystem: filesystem, Directory: "data", Route: route, Logger: slog.New(slog.DiscardHandler)})
 		return err
 	}
 	indexes, closeIndexes := openIndexes(t, filesystem)
@@ -166,19 +165,17 @@ func TestDirectoryOfAnotherNetworkOrFormatIsRefused(t *testing.T) {
 	require.NoError(t, indexes[1].disk.Commit(batch))
 	closeIndexes()
 	require.ErrorContains(t, reopen(protocol.Hash{2}), "belongs to network 0100")
-	require.ErrorContains(t, reopen(protocol.Hash{1}), "format version is 2")
+	require.ErrorContains(t, reopen(protocol.Hash{1}), "format version is 3")
 }
 
 func FuzzDecodeStoredValues(f *testing.F) {
 	f.Add((&coverage{ranges: eventlog.Ranges{{First: 1, Last: 9}}, unresolved: make([]settlement, 2)}).encode())
-	f.Add(encodeDirectory([]byte("header"), make([]eventlog.EventInfo, 1), []protocol.Hash{{1}}))
 	f.Add((&statement.Change{Kind: statement.KindDeposit, IsCrossLedger: true, Memo: "memo"}).AppendDetails(nil))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		change := statement.Change{Kind: statement.KindDeposit}
 		var decoded *coverage
 		var err error
 		alloctest.RequireBounded(t, len(encoded), func() {
-			_, _ = decodeDirectory(encoded)
 			_, _ = decodeTransactionLocation(encoded)
 			_ = change.DecodeDetails(encoded)
 			decoded, err = decodeCoverage(encoded)

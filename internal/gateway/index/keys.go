@@ -21,10 +21,6 @@ func appendTransactionKey(buffer []byte, id *protocol.Hash) []byte {
 	return append(append(buffer, byte(tableTransaction)), id[:idPrefixSize]...)
 }
 
-func encodeBodyKey(position eventlog.EventPosition) []byte {
-	return tableBody.EncodeKey(position.Height, uint64(position.EventIndex))
-}
-
 func encodeBatchKey(sourceHeight uint64, digest statement.BatchDigest) []byte {
 	return append(tableBatchTransactions.EncodeKey(sourceHeight), digest[:]...)
 }

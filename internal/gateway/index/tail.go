@@ -14,7 +14,7 @@ import (
 // three times, each with more bodies: as an outline, which proves its credits and settlements; with its executions,
 // which makes its transactions findable; and complete, which adds it to GetRanges.
 //
-// The complete blocks are written to the database later and several at a time, because one large sorted batch
+// The complete blocks are written to the archive and the database later and several at a time, because one large sorted batch
 // costs a third of as many random insertions. Only the keys by address exist nowhere else, so a query by address
 // calls WriteTail first.
 //
@@ -201,12 +201,19 @@ func (t *tail) dropOldBlocks() (kept tail) {
 	return kept
 }
 
-// updateTail replaces the tail by the result of change, which gets a copy.
+// updateTail replaces the tail by the result of change, which gets a copy, and derives GetRanges again.
 func (x *Index) updateTail(change func(blocks tail) tail) {
 	x.tailMutex.Lock()
 	defer x.tailMutex.Unlock()
 	changed := change(slices.Clone(*x.tail.Load()))
 	x.tail.Store(new(changed.dropOldBlocks()))
+	ranges := x.coverage.Load().ranges.Overlap(x.Archive.GetSignedRanges())
+	for _, block := range *x.tail.Load() {
+		if block.isComplete && !ranges.Contains(block.Height()) {
+			ranges = ranges.Union(eventlog.HeightRange{First: block.Height(), Last: block.Height()})
+		}
+	}
+	x.ranges.Store(&ranges)
 }
 
 // PublishBlock adds block to the tail, or replaces an earlier stage of it. Only CompleteBlock adds it to GetRanges.
@@ -235,9 +242,6 @@ func (x *Index) CompleteBlock(block *VerifiedBlock) error {
 	added := newTailBlock(block, x.tail.Load().findBlock(block.Height()))
 	added.isComplete = true
 	x.insertBlock(added)
-	x.updateRanges(func(ranges eventlog.Ranges) eventlog.Ranges {
-		return ranges.Union(eventlog.HeightRange{First: block.Height(), Last: block.Height()})
-	})
 	select {
 	case x.blockCompleted <- struct{}{}:
 	default:

@@ -26,23 +26,7 @@ type Transaction struct {
 	isDelivered bool
 }
 
-// GetTransaction returns the transaction id with OutcomeIncluded, or nil if no stored block executed it.
-func (x *Index) GetTransaction(id protocol.Hash) (*Transaction, error) {
-	transaction, err := x.loadTransaction(id, 1)
-	if ranges := x.GetRanges(); err == nil && len(ranges) > 0 && transaction.Height() < ranges[0].First {
-		// The block is pinned. Its transfer's credit may be pruned, so only a settlement tells the state.
-		var outcome lightclient.Outcome
-		if transaction.Kind == protocol.OperationTransfer {
-			outcome, err = x.FindSettlement(id)
-		}
-		if outcome == 0 {
-			transaction = nil
-		}
-	}
-	return ignoreMissing(transaction, err)
-}
-
-// GetInclusion is GetTransaction that also returns a pinned transfer whose current state is unknown.
+// GetInclusion returns the transaction id with OutcomeIncluded, or nil if no stored block executed it.
 func (x *Index) GetInclusion(id protocol.Hash) (*Transaction, error) {
 	return x.GetInclusionSince(id, 1)
 }
@@ -114,8 +98,8 @@ func (t *Transaction) loadOwnEvent(position entryPosition) (*provableEvent, erro
 // FindTransaction returns the execution of the transaction id, or nil, and the heights that it searched.
 func (x *Index) FindTransaction(id protocol.Hash) (*eventlog.Execution, eventlog.Ranges, error) {
 	searched := x.GetRanges()
-	t, err := x.GetTransaction(id)
-	searched = x.excludePruned(searched)
+	t, err := x.GetInclusion(id)
+	searched = x.excludeRemoved(searched)
 	if t == nil || !searched.Contains(t.location.height) {
 		return nil, searched, err
 	}
@@ -154,14 +138,6 @@ func (t *Transaction) RefreshOutcome() error {
 	}
 	t.setOutcome(event)
 	return err
-}
-
-// IsDeliveredBelow reports whether the destination's index has a delivery of the transfer's batch below height.
-func (t *Transaction) IsDeliveredBelow(height uint64) (bool, error) {
-	event, err := t.findBatchEvent(t.index.counterparty, protocol.EventBatchReceived, func(event *provableEvent) bool {
-		return event.position.Height < height
-	})
-	return event != nil, err
 }
 
 // SelectCredit makes the credit the outcome, if the destination's index has it, even after the

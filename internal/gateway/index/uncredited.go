@@ -1,7 +1,6 @@
 package index
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -70,7 +69,7 @@ func (x *Index) IndexUncredited(endTime time.Time) (hasProgressed bool, err erro
 		return false, err
 	}
 	heights.Last = endHeight - 1
-	covered, err := x.readUncreditedRanges()
+	covered, err := x.readRanges(tableUncreditedCoverage)
 	missing := covered.Complement(heights)
 	if err != nil || len(missing) == 0 {
 		return false, err
@@ -83,7 +82,7 @@ func (x *Index) IndexUncredited(endTime time.Time) (hasProgressed bool, err erro
 			return false, err
 		}
 	}
-	writeUncreditedRanges(batch, covered.Union(heights))
+	writeRanges(batch, tableUncreditedCoverage, covered.Union(heights))
 	return true, x.disk.CommitUnsynced(batch)
 }
 
@@ -111,20 +110,4 @@ func (x *Index) writeUncredited(batch disk.Batch, height uint64) error {
 
 func encodeUncreditedKey(receiver protocol.Address, position eventlog.EventPosition) []byte {
 	return disk.AppendIntegers(append(tableUncredited.EncodeKey(), receiver[:]...), position.Height, uint64(position.EventIndex))
-}
-
-func (x *Index) readUncreditedRanges() (eventlog.Ranges, error) {
-	encoded, err := x.disk.Get(tableUncreditedCoverage.EncodeKey())
-	if errors.Is(err, disk.ErrNotFound) {
-		return nil, nil
-	}
-	if err != nil {
-		return nil, err
-	}
-	decoded, err := decodeCoverage(encoded)
-	return decoded.ranges, err
-}
-
-func writeUncreditedRanges(batch disk.Batch, ranges eventlog.Ranges) {
-	batch.Set(tableUncreditedCoverage.EncodeKey(), (&coverage{ranges: ranges}).encode())
 }

@@ -81,7 +81,7 @@ func (x *Index) ReadUncredited(query UncreditedQuery) (*UncreditedPage, error) {
 			return nil, protocol.Rejectf(protocol.CodeInvalidField, "cursor", query.Cursor, "expected the next_cursor of a page")
 		}
 	}
-	covered, err := x.readUncreditedRanges()
+	covered, err := x.readRanges(tableUncreditedCoverage)
 	covered = covered.Intersect(heights)
 	for height := min(heights.Last, s.start.Height); height >= heights.First && s.NextCursor == "" && err == nil; height-- {
 		if keyed, isCovered := covered.FindRange(height); isCovered {

@@ -1,18 +1,33 @@
 package index
 
 import (
+	"github.com/proofrelay/proofrelay/internal/archive"
 	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/fileio/disk"
 	"github.com/proofrelay/proofrelay/internal/statement"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// AddBlocks writes complete blocks to the database without passing them through the tail.
+// AddBlocks archives and indexes complete blocks, which are in ascending order, without passing them through the tail.
 func (x *Index) AddBlocks(blocks []*VerifiedBlock) error {
 	return x.writeBlocks(blocks, getAllWorkers())
 }
 
 func (x *Index) writeBlocks(blocks []*VerifiedBlock, workerCount int) error {
+	// In order, because that lets the archive seal a segment without copying it.
+	for _, block := range blocks {
+		archived := &archive.Block{Header: block.Header, Events: block.encodedEvents}
+		if block.Header.Trailer.Version() > protocol.Version1 {
+			archived.EntriesHashes = block.entryHashes
+		}
+		if err := x.Archive.Append(archived); err != nil {
+			return err
+		}
+	}
+	return x.writeKeys(blocks, workerCount)
+}
+
+func (x *Index) writeKeys(blocks []*VerifiedBlock, workerCount int) error {
 	var tasks []func(keyWriter) error
 	var settlements []settlement
 	var heights eventlog.Ranges
@@ -21,7 +36,7 @@ func (x *Index) writeBlocks(blocks []*VerifiedBlock, workerCount int) error {
 		heights = heights.Union(eventlog.HeightRange{First: block.Height(), Last: block.Height()})
 		tasks = append(tasks, func(batch keyWriter) error {
 			x.recentIDs.addBlock(block)
-			writeEvents(batch, block)
+			writeBlockKeys(batch, block)
 			return nil
 		})
 		payments := locatePayments(block)
@@ -54,22 +69,18 @@ func (x *Index) writeInParallel(count int, fillBatch func(index int, batch disk.
 	})
 }
 
-func writeEvents(batch keyWriter, block *VerifiedBlock) {
+func writeBlockKeys(batch keyWriter, block *VerifiedBlock) {
 	height := block.Height()
 	infos := eventlog.DescribeEvents(block.encodedEvents)
 	for eventIndex, info := range infos {
-		batch.Set(
-			encodeBodyKey(eventlog.EventPosition{Height: height, EventIndex: eventIndex}),
-			block.encodedEvents[eventIndex].Body,
-		)
 		if info.Kind == protocol.EventBatchReceived || info.Kind == protocol.EventBatchSettled {
 			id := info.BatchID
 			batch.Set(tableOutcome.EncodeKey(uint64(info.Kind), id.StreamID, id.BatchIndex, height, uint64(eventIndex)), nil)
 		}
 	}
-	batch.Set(tableDirectory.EncodeKey(height), encodeDirectory(block.EncodedHeader, infos, block.entryHashes))
-	commitTime := uint64(block.Header.CommitTime().UnixMilli())
-	batch.Set(tableTime.EncodeKey(height), disk.AppendIntegers(nil, commitTime, uint64(block.Header.Trailer.Version())))
+	header := block.Header
+	batch.Set(tableTime.EncodeKey(height),
+		disk.AppendIntegers(nil, uint64(header.CommitTime().UnixMilli()), uint64(header.Trailer.Version()), uint64(header.Time().UnixMilli())))
 }
 
 // blockPayments joins the transactions of a block with their packets and sends.

@@ -13,6 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/archive"
+	"github.com/proofrelay/proofrelay/internal/archive/archivestore"
 	"github.com/proofrelay/proofrelay/internal/batchverify"
 	"github.com/proofrelay/proofrelay/internal/gateway/follow"
 	"github.com/proofrelay/proofrelay/internal/gateway/index"
@@ -27,10 +29,13 @@ type Options struct {
 	// Upstream reaches the validators or other gateways.
 	Upstream *client.Client
 	// Indexes is in the order of Upstream.Ledgers.
-	Indexes    [2]*index.Index
-	Retention  time.Duration
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
+	Indexes [2]*index.Index
+	// Archives and ImportHistory are in the same order. See follow.Options.
+	Archives      [2][]archive.Source
+	ImportHistory [2]func(context.Context, *archivestore.Store) error
+	Retention     time.Duration
+	Logger        *slog.Logger
+	Registerer    prometheus.Registerer
 }
 
 // Ledger is a gateway's view of one ledger. To read every block, wait for Follower.GetTip().Replaced and
@@ -62,9 +67,11 @@ func NewPair(lifetime context.Context, options Options) (pair Pair) {
 				OnOutcomes:   l.announceOutcomes,
 				OnExecutions: l.announceExecutions,
 			},
-			Retention:  options.Retention,
-			Logger:     options.Logger.With("ledger", remote.ID()),
-			Registerer: registerer,
+			Archives:      options.Archives[position],
+			ImportHistory: options.ImportHistory[position],
+			Retention:     options.Retention,
+			Logger:        options.Logger.With("ledger", remote.ID()),
+			Registerer:    registerer,
 		})
 		l.Submitter = submit.New(lifetime, submit.Options{
 			Identity:   remote.Identity(),

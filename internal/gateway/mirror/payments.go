@@ -67,7 +67,7 @@ func (l *Ledger) FindPayment(ctx context.Context, sender protocol.Address, id pr
 
 // findRecord returns nil unless the block at height used id.
 func (l *Ledger) findRecord(ctx context.Context, height uint64, sender protocol.Address, id protocol.PaymentID) (*PaymentUse, error) {
-	if err := cmp.Or(l.WaitForIndex(ctx, height), l.CheckBackfill(eventlog.HeightRange{First: height, Last: height})); err != nil {
+	if err := cmp.Or(l.WaitForIndex(ctx, height), l.CheckCopied(eventlog.HeightRange{First: height, Last: height})); err != nil {
 		return nil, err
 	}
 	if err := admission.BeginRead(ctx); err != nil {

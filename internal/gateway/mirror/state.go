@@ -33,7 +33,7 @@ func (l *Ledger) WaitForHeight(ctx context.Context, minHeight uint64) (uint64, e
 	return height, checkHeight(height, max(minHeight, 1))
 }
 
-// WaitForIndex returns nil once the block at height is indexed, or left to the backfill.
+// WaitForIndex returns nil once the block at height is indexed, or pending.
 func (l *Ledger) WaitForIndex(ctx context.Context, height uint64) error {
 	if height <= l.Follower.GetIndexedHeight() {
 		return nil
@@ -49,41 +49,11 @@ func checkHeight(latestHeight, height uint64) error {
 	return nil
 }
 
-// CheckBackfill gives a retryable error for heights that are still being copied. Calling them pruned would
-// make a client give up.
-func (l *Ledger) CheckBackfill(heights eventlog.HeightRange) error {
-	return l.checkPendingHeights(l.Follower.ListPendingHeights().Intersect(heights))
-}
-
-// CheckFinalGap is CheckBackfill, but also fails while an upstream that may have a missing block of heights is down.
-// Only a nil result is evidence that such a block is pruned.
-func (l *Ledger) CheckFinalGap(heights eventlog.HeightRange) error {
-	// The backfill records a failure before a height stops being pending, and clears it after it has copied the block.
-	if err := l.CheckBackfill(heights); err != nil || !l.Follower.HasFailedUpstream() {
-		return err
-	}
-	heights = eventlog.HeightRange{First: max(heights.First, 1), Last: min(heights.Last, l.Follower.GetIndexedHeight())}
-	if missing := l.Index.GetRanges().Complement(heights); !heights.IsEmpty() && len(missing) > 0 {
-		return connect.NewError(connect.CodeUnavailable,
-			fmt.Errorf("the gateway lacks heights %s of ledger %s, and an upstream endpoint that may have them has failed", missing, l.ID()))
-	}
-	return nil
-}
-
-// CheckBatchBackfill is CheckBackfill for a read that also needs the settled batches that heights sent.
-func (l *Ledger) CheckBatchBackfill(heights eventlog.HeightRange) error {
-	if err := l.CheckBackfill(heights); err != nil {
-		return err
-	}
-	return l.checkPendingHeights(l.Follower.ListPendingBatchHeights().Intersect(heights))
-}
-
-func (l *Ledger) checkPendingHeights(pending eventlog.Ranges) error {
-	if len(pending) > 0 {
-		return connect.NewError(
-			connect.CodeUnavailable,
-			fmt.Errorf("the gateway is still copying heights %s of ledger %s", pending, l.ID()),
-		)
+// CheckCopied gives a retryable error if some of heights are pending. After nil, a height that the index lacks has expired
+// by this gateway's retention, or is in a gap from before protocol version 4.
+func (l *Ledger) CheckCopied(heights eventlog.HeightRange) error {
+	if pending := l.Follower.ListPendingHeights().Intersect(heights); len(pending) > 0 {
+		return connect.NewError(connect.CodeUnavailable, fmt.Errorf("the gateway is still copying heights %s of ledger %s", pending, l.ID()))
 	}
 	return nil
 }

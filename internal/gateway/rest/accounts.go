@@ -1,8 +1,6 @@
 package rest
 
 import (
-	"cmp"
-	"errors"
 	"math"
 	"net/http"
 	"time"
@@ -10,7 +8,6 @@ import (
 	"connectrpc.com/connect"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
-	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -80,16 +77,7 @@ func (a *API) getStatement(request *http.Request) (*statementBody, error) {
 	if err := query.finishReading(); err != nil {
 		return nil, err
 	}
-	ledger, _, err := a.Ledgers.ParseAddress(message.GetAddress())
-	if err != nil {
-		return nil, err
-	}
-	// The SDKs read the blocks after such a refusal, and so learn of a failed upstream. A REST client has only the status.
-	errGap := ledger.CheckFinalGap(eventlog.HeightRange{Last: cmp.Or(message.GetLastHeight(), math.MaxUint64)})
 	response, err := a.Service.GetStatement(request.Context(), connect.NewRequest(message))
-	if errors.Is(err, eventlog.ErrPruned) {
-		err = cmp.Or(errGap, err)
-	}
 	if err != nil {
 		return nil, err
 	}

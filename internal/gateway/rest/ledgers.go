@@ -84,7 +84,7 @@ func (a *API) getBlock(request *http.Request) (*blockBody, error) {
 	if err := ledger.WaitForIndex(request.Context(), height); err != nil {
 		return nil, err
 	}
-	if err := ledger.CheckFinalGap(eventlog.HeightRange{First: height, Last: height}); err != nil {
+	if err := ledger.CheckCopied(eventlog.HeightRange{First: height, Last: height}); err != nil {
 		return nil, err
 	}
 	version, _ := ledger.GetBlockVersion(request.Context(), height) // It is 0 while no validator answers.

@@ -66,7 +66,7 @@ func (g *Gateway) GetCoverage(
 
 func describeCoverage(ledgers []*mirror.Ledger) (coverage []*proofrelayv1.LedgerCoverage) {
 	for _, ledger := range ledgers {
-		mayCopyGaps := ledger.CheckFinalGap(eventlog.HeightRange{Last: math.MaxUint64}) != nil
+		mayCopyGaps := ledger.CheckCopied(eventlog.HeightRange{Last: math.MaxUint64}) != nil
 		ranges, _ := historyapi.ConvertRanges(ledger.Index.GetRanges(), 0)
 		isCurrent := ledger.Follower.CheckCurrent() == nil
 		coverage = append(coverage, &proofrelayv1.LedgerCoverage{
@@ -115,7 +115,7 @@ func (g *Gateway) FindTransaction(
 		err = tracker.refreshState()
 		admission.EndRead(ctx)
 		if err == nil {
-			err = cmp.Or(tracker.checkPinnedTransfer(ctx, tracker.checkStillSaved()), tracker.proveNonInclusion(ctx))
+			err = cmp.Or(tracker.checkStillSaved(), tracker.proveNonInclusion(ctx))
 		}
 		if tracker.declined != nil {
 			tracker.decline = ledger.ProveDecline(ctx, tracker.declined)

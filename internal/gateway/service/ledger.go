@@ -3,7 +3,6 @@ package service
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"sort"
@@ -14,7 +13,6 @@ import (
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/internal/apiserver"
 	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
-	"github.com/proofrelay/proofrelay/internal/apiserver/apilimits"
 	"github.com/proofrelay/proofrelay/internal/apiserver/caller"
 	"github.com/proofrelay/proofrelay/internal/apiserver/historyapi"
 	"github.com/proofrelay/proofrelay/internal/eventlog"
@@ -55,19 +53,12 @@ func (s historySource) ListEvents(height uint64) ([]eventlog.EventInfo, error) {
 	return readIndexedBlock(s.ledger, height, s.Index.ListEvents)
 }
 
-// readIndexedBlock returns the result of read for height. Its error tells a pruned block from one that may still be copied.
+// readIndexedBlock returns the result of read for height, or a retryable error if that block is pending.
 func readIndexedBlock[T any](ledger *mirror.Ledger, height uint64, read func(height uint64) (T, error)) (value T, err error) {
-	if err := ledger.CheckBackfill(eventlog.HeightRange{First: height, Last: height}); err != nil {
+	if err := ledger.CheckCopied(eventlog.HeightRange{First: height, Last: height}); err != nil {
 		return value, err
 	}
-	// The backfill sets this before height stops being pending, and clears it only after it has copied the block.
-	hasFailedUpstream := ledger.Follower.HasFailedUpstream()
-	if value, err = read(height); hasFailedUpstream && errors.Is(err, eventlog.ErrPruned) {
-		missing := connect.NewError(connect.CodeOutOfRange, err)
-		missing.Meta().Set(apilimits.UpstreamFailedHeader, "true")
-		return value, missing
-	}
-	return value, err
+	return read(height)
 }
 
 func (s historySource) ListSetChangeHeaders(fromHeight uint64, limit int) (headers [][]byte, _ error) {

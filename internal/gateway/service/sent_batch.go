@@ -25,11 +25,11 @@ func (s *Ledger) GetSentBatch(
 		return nil, err
 	}
 	height := query.GetSourceHeight()
-	// The backfill is checked first, since it may finish during the read.
-	errBackfill := s.ledger.CheckBatchBackfill(eventlog.HeightRange{First: height, Last: height})
+	// The copy is checked first, since it may finish during the read.
+	errPending := s.ledger.CheckCopied(eventlog.HeightRange{First: height, Last: height})
 	sent, err := s.ledger.Index.FindSentBatch(height, protocol.BatchID{StreamID: query.GetStreamId(), BatchIndex: query.GetBatchIndex()})
 	if errors.Is(err, eventlog.ErrPruned) {
-		err = cmp.Or(errBackfill, err)
+		err = cmp.Or(errPending, err)
 	}
 	if err != nil {
 		return nil, err

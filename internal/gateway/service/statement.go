@@ -64,16 +64,12 @@ func (g *Gateway) GetStatement(
 	if err := admitStatement(ctx, query.Limit, message.GetIncludeProofs()); err != nil {
 		return nil, err
 	}
-	// Writing the tail can reveal settlements whose batches are still to be copied.
-	if err := ledger.Index.WriteTail(); err != nil {
-		return nil, err
-	}
-	// The backfill is checked first, since it may finish during the read.
-	errBackfill := ledger.CheckBatchBackfill(eventlog.HeightRange{Last: cmp.Or(query.Heights.Last, math.MaxUint64)})
+	// The copy is checked first, since it may finish during the read.
+	errPending := ledger.CheckCopied(eventlog.HeightRange{Last: cmp.Or(query.Heights.Last, math.MaxUint64)})
 	page, err := ledger.Index.ReadStatement(query)
 	lacksSavingBlock := func(row index.Row) bool { return row.Kind == statement.KindRefund && row.TransactionID.IsZero() }
 	if errors.Is(err, eventlog.ErrPruned) || (err == nil && slices.ContainsFunc(page.Rows, lacksSavingBlock)) {
-		err = cmp.Or(errBackfill, err)
+		err = cmp.Or(errPending, err)
 	}
 	if err != nil {
 		return nil, err
@@ -192,7 +188,7 @@ func convertRow(own *index.Index, row *index.Row, includesProof bool) (converted
 
 // proveRow returns the proof of the outcome that caused row.
 func proveRow(executing *index.Index, row *index.Row) ([]byte, error) {
-	transaction, err := executing.GetTransaction(row.TransactionID)
+	transaction, err := executing.GetInclusion(row.TransactionID)
 	switch {
 	case transaction == nil:
 		return nil, err

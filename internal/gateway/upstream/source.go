@@ -113,42 +113,13 @@ func (s *Source) GetTipHeight() uint64 {
 }
 
 // DownloadBlocks returns 1 to maxBlocks verified blocks from firstHeight on, or client.ErrHistoryPruned.
-// preferred may be nil.
-func (s *Source) DownloadBlocks(
-	ctx context.Context, preferred *client.Endpoint, firstHeight uint64, maxBlocks int,
-) ([]*index.VerifiedBlock, error) {
-	page, err := s.GetEncodedBlocks(ctx, preferred, firstHeight, maxBlocks)
-	if err != nil {
-		return nil, err
-	}
-	return convertPage(page, s.trimSignatures)
-}
-
-// DownloadAncestors is DownloadBlocks for blocks below the verified header descendant, whose signers may be older than
-// the network file's. changes are all the set changes.
-func (s *Source) DownloadAncestors(
-	ctx context.Context, descendant *lightclient.Header, changes []*Header, firstHeight uint64, maxBlocks int,
-) ([]*index.VerifiedBlock, error) {
-	findSigners := func(hash protocol.Hash) protocol.ValidatorSet { return s.FindSigners(changes, hash) }
-	page, err := s.GetAncestorBlocks(ctx, client.Ancestry{Descendant: descendant, FindSigners: findSigners}, firstHeight, maxBlocks)
-	if err != nil {
-		return nil, err
-	}
-	return convertPage(page, func(header *lightclient.Header) *lightclient.Header {
-		return header.TrimSignatures(findSigners(header.ValidatorsHash()))
-	})
-}
-
-func convertPage(
-	page []*client.EncodedBlock, trimSignatures func(*lightclient.Header) *lightclient.Header,
-) (_ []*index.VerifiedBlock, err error) {
+func (s *Source) DownloadBlocks(ctx context.Context, firstHeight uint64, maxBlocks int) ([]*index.VerifiedBlock, error) {
+	page, err := s.GetEncodedBlocks(ctx, nil, firstHeight, maxBlocks)
 	blocks := make([]*index.VerifiedBlock, len(page))
-	for position := range blocks {
-		if blocks[position], err = index.NewBlock(trimSignatures(page[position].Header), page[position].Events); err != nil {
-			return nil, err
-		}
+	for position := 0; position < len(page) && err == nil; position++ {
+		blocks[position], err = index.NewBlock(s.trimSignatures(page[position].Header), page[position].Events)
 	}
-	return blocks, nil
+	return blocks, err
 }
 
 // callUpstream returns the first answer that send accepts. Its error has a status code for the client.

@@ -80,7 +80,7 @@ function renderCoverage({ coverage, incoming_truncated: isIncomingTruncated }) {
   const ranges = coverage.map((range) => `${formatHeights(range.first_height, range.last_height)} of ${range.ledger}`);
   const caveats = coverage
     .filter((range) => range.first_height > 1)
-    .map((range) => ` Earlier blocks of ${range.ledger} are ${range.copying ? "still being copied" : "pruned"}.`);
+    .map((range) => ` Earlier blocks of ${range.ledger} are ${range.copying ? "not copied yet" : "pruned"}.`);
   if (isIncomingTruncated) {
     caveats.push(" Older pages may have more waiting or refunded transfers.");
   }

@@ -20,7 +20,7 @@ func TestRetentionNeverRemovesTheLatestBlock(t *testing.T) {
 	ledger := ledgertest.NewPair(t, ledgertest.Options{}).Kestrel
 	ledger.CommitEmptyBlocks(10)
 	route := protocol.Route{SourceID: "kestrel", DestinationID: "osprey"}
-	indexes, err := index.OpenPair(vfs.NewMem(), "data", route, slog.New(slog.DiscardHandler))
+	indexes, err := index.OpenPair(index.Options{Filesystem: vfs.NewMem(), Directory: "data", Route: route, Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
 	for _, opened := range indexes {
 		t.Cleanup(func() { require.NoError(t, opened.Close()) })
@@ -30,8 +30,13 @@ func TestRetentionNeverRemovesTheLatestBlock(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, indexes[0].AddBlocks([]*index.VerifiedBlock{block}))
 	}
-	b := &backfill{Follower: &Follower{Options: Options{Index: indexes[0], Retention: time.Millisecond}}}
-	b.unavailableUpstream.Store(new(eventlog.Ranges))
+	ledger.Counterparty.CommitEmptyBlocks(1)
+	other, err := index.NewBlock(ledger.Counterparty.GetBlock(1).Header, ledger.Counterparty.GetBlock(1).Events)
+	require.NoError(t, err)
+	require.NoError(t, indexes[1].AddBlocks([]*index.VerifiedBlock{other}))
+	_, err = indexes[1].FindFirstRetainedHeight(t.Context(), time.Now())
+	require.NoError(t, err)
+	b := &Follower{Options: Options{Index: indexes[0], Retention: time.Millisecond}}
 	b.tip.Store(&Tip{Height: 10, Header: &upstream.Header{Header: ledger.GetBlock(10).Header}})
 
 	require.NoError(t, b.removeExpiredBlocks(t.Context()))

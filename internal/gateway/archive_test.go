@@ -1,0 +1,59 @@
+package gateway
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/eventlog"
+	"github.com/proofrelay/proofrelay/internal/poll"
+	"github.com/proofrelay/proofrelay/lightclient"
+)
+
+func TestGatewayCopiesRebuildsAndRepairsFromSegments(t *testing.T) {
+	t.Parallel()
+	ctx := newTestContext(t)
+	const lastHeight = 300
+	isComplete := isCurrentWith(eventlog.HeightRange{First: 1, Last: lastHeight})
+	network := startFakeNetwork(t, smallBlocks, lastHeight)
+	listed := startGateway(t, Options{Network: network.file})
+	listed.waitForCoverage(ctx, t, isComplete)
+	// From here on, old blocks come only from the listed gateway's segments.
+	network.setHeights(lastHeight, lastHeight)
+	var isArchiveDown atomic.Bool
+	file := *network.file
+	file.Gateways = []string{startFilteringProxy(t, listed.url, func(path string) bool {
+		return isArchiveDown.Load() || !strings.Contains(path, "/archive/")
+	})}
+	options := Options{Network: &file, Directory: t.TempDir()}
+	requireOldProof := func(g *testGateway) {
+		require.Equal(t, lightclient.OutcomeAcknowledged, verifyTransferProof(t, &file, g.findTransfer(t, 0).GetStatus().GetProof()).Outcome)
+	}
+	g := startGateway(t, options)
+	g.waitForCoverage(ctx, t, isComplete)
+	requireOldProof(g)
+	g.stop()
+
+	isArchiveDown.Store(true)
+	require.NoError(t, os.RemoveAll(filepath.Join(options.Directory, "kestrel", "index")))
+	g = startGateway(t, options)
+	g.waitForCoverage(ctx, t, isComplete)
+	requireOldProof(g)
+	g.stop()
+
+	require.NoError(t, os.Truncate(filepath.Join(options.Directory, "kestrel/archive/segments/000000/000000000001.segment"), 100))
+	g = startGateway(t, options)
+	g.waitForCoverage(ctx, t, (*proofrelayv1.LedgerCoverage).GetCurrent)
+	require.Equal(t, connect.CodeUnavailable, g.requestHeader(ctx, 1))
+	isArchiveDown.Store(false)
+	require.NoError(t, poll.WaitUntil(ctx, 20*time.Millisecond, func() bool { return g.requestHeader(ctx, 1) == 0 }))
+	g.waitForCoverage(ctx, t, isComplete)
+	requireOldProof(g)
+}

@@ -1,0 +1,89 @@
+package upstream
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/proofrelay/proofrelay/internal/apiserver/caller"
+	"github.com/proofrelay/proofrelay/internal/archive"
+	"github.com/proofrelay/proofrelay/internal/eventlog"
+	"github.com/proofrelay/proofrelay/lightclient"
+)
+
+const manifestTimeout = 5 * time.Second
+
+// Archives is the archives that have just answered.
+type Archives struct {
+	*archive.Reader
+	// Claimed holds the heights that some of them claim to have.
+	Claimed eventlog.Ranges
+	// HasEveryUpstream means that each upstream endpoint is among them.
+	HasEveryUpstream bool
+}
+
+// OpenArchives returns those of listed and of the upstream endpoints that answer. Its reader asks them in that order, so
+// that validators serve only what no other archive does. changes are all the set changes.
+func (s *Source) OpenArchives(ctx context.Context, listed []archive.Source, changes []*Header) *Archives {
+	sources := append([]archive.Source(nil), listed...)
+	for _, endpoint := range s.Endpoints() {
+		sources = append(sources, archive.NewHTTPSource(endpoint.URL+archive.EndpointPath, endpoint.HTTPClient))
+	}
+	ctx, cancel := context.WithTimeout(ctx, manifestTimeout)
+	defer cancel()
+	claims := make([]*eventlog.Ranges, len(sources))
+	var requests sync.WaitGroup
+	for index, source := range sources {
+		requests.Go(func() {
+			if manifest, err := archive.ReadManifest(ctx, source, s.Identity()); err == nil {
+				claims[index] = new(eventlog.Ranges(manifest.Blocks))
+			}
+		})
+	}
+	requests.Wait()
+	archives := &Archives{HasEveryUpstream: true}
+	options := archive.ReaderOptions{
+		Identity:    s.Identity(),
+		TrustCommit: s.verifyOldHeader,
+		CheckCommit: func(_ context.Context, header *lightclient.Header) error { return s.checkCommit(changes, header) },
+	}
+	for index, claimed := range claims {
+		if claimed != nil {
+			archives.Claimed = archives.Claimed.Merge(*claimed)
+			options.Sources = append(options.Sources, sources[index])
+		} else if index >= len(listed) {
+			archives.HasEveryUpstream = false
+		}
+	}
+	archives.Reader = archive.NewReader(options)
+	return archives
+}
+
+func (s *Source) verifyOldHeader(ctx context.Context, header *lightclient.Header) error {
+	_, err := s.VerifyHeader(ctx, s.pool.ListInOrder(nil)[0], header.Encode())
+	return err
+}
+
+// checkCommit verifies the votes of a header whose hash is verified, so the set that it names need not be trusted.
+func (s *Source) checkCommit(changes []*Header, header *lightclient.Header) error {
+	signers := s.FindSigners(changes, header.ValidatorsHash())
+	if signers == nil {
+		signers = s.GetValidators(header)
+	}
+	if signers == nil {
+		return fmt.Errorf("validator set %s is unknown", header.ValidatorsHash())
+	}
+	return header.Verify(s.Identity(), signers)
+}
+
+// FetchAnchor returns the anchor at minHeight or later.
+func (s *Source) FetchAnchor(ctx context.Context, minHeight uint64) (*archive.Anchor, error) {
+	return archive.BuildAnchor(func(key []byte) (*lightclient.Header, []byte, error) {
+		proven, err := s.ProveState(caller.NewContext(ctx, caller.Identity{}), key, minHeight)
+		if err != nil {
+			return nil, nil, err
+		}
+		return proven.Header.Header, proven.Value, nil
+	})
+}
