@@ -26,8 +26,8 @@ type directory struct {
 	entryTree    protocol.MerkleTree
 }
 
-func newDirectory(header []byte, events []eventlog.EventInfo, entryHashes []protocol.Hash) *directory {
-	block := &directory{header: header, events: events, hasEntryTree: len(entryHashes) > 0 && !entryHashes[0].IsZero()}
+func newDirectory(header *lightclient.Header, encodedHeader []byte, events []eventlog.EventInfo, entryHashes []protocol.Hash) *directory {
+	block := &directory{header: encodedHeader, events: events, hasEntryTree: len(events) > 0 && header.Trailer.Version() > protocol.Version1}
 	if block.hasEntryTree {
 		block.entryTree = protocol.NewMerkleTree(entryHashes)
 	}
@@ -72,8 +72,11 @@ func (x *Index) loadDirectory(height uint64) (*directory, error) {
 		if err != nil {
 			return nil, 0, x.convertArchiveError(height, err)
 		}
-		header, err := x.Archive.GetSignedHeader(height)
-		return newDirectory(header, head.Events, head.EntriesHashes), len(head.Events), x.convertArchiveError(height, err)
+		header, encodedHeader, err := x.readArchivedHeader(height)
+		if err != nil {
+			return nil, 0, x.convertArchiveError(height, err)
+		}
+		return newDirectory(header, encodedHeader, head.Events, head.EntriesHashes), len(head.Events), nil
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"runtime"
 	"syscall"
@@ -73,7 +74,7 @@ func openIndex(options Options) (_ *Index, err error) {
 	// lru.New fails only for a size that is not positive.
 	x.events, _ = lru.New[eventlog.EventPosition, func() (*provableEvent, error)](maxCachedEvents)
 	x.outcomes, _ = lru.New[outcomeQuery, []eventlog.EventPosition](maxCachedOutcomes)
-	if err := filesystem.MkdirAll(path, 0o700); err != nil {
+	if err := createDirectory(filesystem, path); err != nil {
 		return nil, err
 	}
 	// The lock comes first, because a database that fails to open is deleted.
@@ -92,6 +93,27 @@ func openIndex(options Options) (_ *Index, err error) {
 		return nil, errors.Join(fmt.Errorf("index in %s: %w", x.databasePath, err), x.Archive.Close(), x.lock.Close())
 	}
 	return x, nil
+}
+
+// createDirectory durably creates the directory of a ledger, and the gateway's directory above it.
+func createDirectory(filesystem vfs.FS, path string) error {
+	if err := filesystem.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	parent := filesystem.PathDir(path)
+	for _, name := range []string{parent, filesystem.PathDir(parent)} {
+		directory, err := filesystem.OpenDir(name)
+		if errors.Is(err, fs.ErrPermission) {
+			continue // The gateway has then created nothing in it.
+		}
+		if err == nil {
+			err = errors.Join(directory.Sync(), directory.Close())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func openArchive(options Options, directory string) (*archivestore.Store, error) {

@@ -58,12 +58,16 @@ func (x *Index) readArchivedGroup(heights eventlog.HeightRange, workerCount int)
 	})
 }
 
-func (x *Index) readArchivedBlock(height uint64) (*VerifiedBlock, error) {
-	encodedHeader, err := x.Archive.GetSignedHeader(height)
-	if err != nil {
-		return nil, err
+func (x *Index) readArchivedHeader(height uint64) (_ *lightclient.Header, encoded []byte, err error) {
+	if encoded, err = x.Archive.GetSignedHeader(height); err != nil {
+		return nil, nil, err
 	}
-	header, err := lightclient.DecodeHeader(encodedHeader)
+	header, err := lightclient.DecodeHeader(encoded)
+	return header, encoded, err
+}
+
+func (x *Index) readArchivedBlock(height uint64) (*VerifiedBlock, error) {
+	header, _, err := x.readArchivedHeader(height)
 	if err != nil {
 		return nil, err
 	}

@@ -69,7 +69,7 @@ type packedLocation struct {
 func newTailBlock(block *VerifiedBlock, previous *tailBlock) *tailBlock {
 	added := &tailBlock{
 		VerifiedBlock: block,
-		directory:     newDirectory(block.EncodedHeader, eventlog.DescribeEvents(block.encodedEvents), block.entryHashes),
+		directory:     newDirectory(block.Header, block.EncodedHeader, eventlog.DescribeEvents(block.encodedEvents), block.entryHashes),
 		outcomes:      make(map[outcomeKey][]eventlog.EventPosition),
 		byteCount:     block.countBodyBytes(),
 		addedAt:       time.Now(),

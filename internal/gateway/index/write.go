@@ -28,6 +28,9 @@ func (x *Index) writeBlocks(blocks []*VerifiedBlock, workerCount int) error {
 }
 
 func (x *Index) writeKeys(blocks []*VerifiedBlock, workerCount int) error {
+	if blocks[0].Height() < x.firstHeight.Load() {
+		x.firstHeight.Store(blocks[0].Height())
+	}
 	var tasks []func(keyWriter) error
 	var settlements []settlement
 	var heights eventlog.Ranges

@@ -58,13 +58,8 @@ type tracker struct {
 	state proofrelayv1.TransactionState
 	// transaction is set from stateExecuted on.
 	transaction *index.Transaction
-	// From firstIndexedHeight to lastIndexedHeight, the search for the transaction's outcome had no gap.
-	firstIndexedHeight, lastIndexedHeight uint64
-	// openChannelHeight is a source height at which the channel of an ordered transfer had not closed before it, or 0.
-	openChannelHeight uint64
-	// declinedTimeoutHeight is 0 until the destination's receipt shows that it can never credit the transfer. It is then
-	// the bound of protocol.Schedule.GetMaxDeclinedTimeoutHeight.
-	declinedTimeoutHeight uint64
+	// From firstIndexedHeight on, the search for the transaction's outcome had no gap.
+	firstIndexedHeight uint64
 	// declined is set from the index, and decline once its cause is looked up.
 	declined *index.DeclinedPacket
 	decline  *mirror.Decline
@@ -88,8 +83,7 @@ func (t *tracker) refreshState() (err error) {
 			return err
 		}
 	}
-	indexed := t.ledger.Index.GetLatestRange()
-	t.firstIndexedHeight, t.lastIndexedHeight = indexed.First, indexed.Last
+	t.firstIndexedHeight = t.ledger.Index.GetLatestRange().First
 	err = t.transaction.RefreshOutcome()
 	t.rejection = nil
 	t.state = stateExecuted
@@ -115,114 +109,17 @@ func (t *tracker) refreshPoolState() {
 
 // checkSettlementVisible fails if the settlement of an unsettled transfer may be in a block that the index lacks.
 func (t *tracker) checkSettlementVisible() error {
-	gap := t.getGap()
-	if t.isFinal() || t.firstIndexedHeight <= gap.First || (t.isPinned() && t.isUnsettledBelowLatestRange()) {
+	gap := eventlog.HeightRange{First: t.transaction.Height() + 1, Last: t.firstIndexedHeight - 1}
+	if t.isFinal() || t.firstIndexedHeight <= gap.First {
 		return nil
 	}
-	if t.isPinned() {
-		// State proofs can replace the blocks, so checkPinnedTransfer tries those before it reports a failed upstream.
-		return cmp.Or(t.ledger.CheckBackfill(gap), t.describeGap(gap))
-	}
-	return cmp.Or(t.ledger.CheckFinalGap(gap), t.describeGap(gap))
-}
-
-// getGap returns the heights between the transaction's block and the index's latest range.
-func (t *tracker) getGap() eventlog.HeightRange {
-	return eventlog.HeightRange{First: t.transaction.Height() + 1, Last: t.firstIndexedHeight - 1}
-}
-
-// isPinned reports whether the transaction's block has expired, and is only stored for a later settlement.
-func (t *tracker) isPinned() bool {
-	return !t.ledger.Index.GetRanges().Contains(t.transaction.Height())
-}
-
-// isUnsettledBelowLatestRange reports whether the light clients' heights rule out that a block below the source's
-// latest range settled the transfer: the source had verified neither its delivery nor its timeout by then.
-// An ordered transfer also needs openChannelHeight, since the timeout of an earlier packet refunds it too.
-// A delivery that declined the transfer settles nothing.
-func (t *tracker) isUnsettledBelowLatestRange() bool {
-	destination := t.ledger.Counterparty
-	firstUnverifiedHeight := t.ledger.GetFirstDeliverableHeight()
-	packet, isOrdered, err := t.transaction.ReadPacket()
-	if err != nil || (isOrdered && t.openChannelHeight+1 < t.firstIndexedHeight) || firstUnverifiedHeight > packet.TimeoutHeight ||
-		firstUnverifiedHeight-1 > destination.Index.GetLatestRange().Last {
-		return false
-	}
-	if t.declinedTimeoutHeight != 0 {
-		return firstUnverifiedHeight <= t.declinedTimeoutHeight
-	}
-	// The delivery is searched after the indexed height is read, and before the first one is, which pruning raises.
-	isDelivered, err := t.transaction.IsDeliveredBelow(firstUnverifiedHeight)
-	return err == nil && !isDelivered && t.transaction.Height() >= destination.GetFirstDeliverableHeight()
-}
-
-// needsStateProof reports whether checkPinnedTransfer asks the upstreams about gapErr.
-func (t *tracker) needsStateProof(gapErr error) bool {
-	return connect.CodeOf(gapErr) == connect.CodeOutOfRange && t.isPinned()
-}
-
-// proveChannelOpen sets openChannelHeight if the transfer is ordered, and the source's state shows its channel open.
-func (t *tracker) proveChannelOpen(ctx context.Context) error {
-	packet, isOrdered, err := t.transaction.ReadPacket()
-	if err != nil || !isOrdered {
-		return err
-	}
-	entry, err := t.ledger.Source.ProveState(ctx, protocol.BuildChannelKey(packet.ChannelID), t.ledger.Source.GetTipHeight())
-	if err != nil || entry.Value == nil {
-		return err
-	}
-	channel, err := protocol.DecodeChannelState(entry.Value)
-	if err == nil && packet.Sequence < channel.ClosedAt {
-		t.openChannelHeight = entry.Header.Height()
-	}
-	return err
-}
-
-// proveNoCredit sets declinedTimeoutHeight if the destination has a receipt without the transfer's credit. A receipt
-// never changes, and one for another commitment credits nothing of this batch.
-func (t *tracker) proveNoCredit(ctx context.Context) error {
-	destination, batchID := t.ledger.Counterparty.Source, t.transaction.BatchID()
-	entry, err := destination.ProveState(ctx, protocol.BuildReceiptKey(batchID), destination.GetTipHeight())
-	if err != nil || entry.Value == nil {
-		return err
-	}
-	receipt, err := protocol.DecodeReceipt(batchID.StreamID, entry.Value)
-	if err == nil && !receipt.Credited.IsSet(t.transaction.PacketIndex()) {
-		t.declinedTimeoutHeight = destination.Schedule().GetMaxDeclinedTimeoutHeight(batchID.StreamID, entry.Header.Trailer.ActivationHeight)
-	}
-	return err
-}
-
-// checkPinnedTransfer replaces gapErr, a result of checkSettlementVisible, by nil if the state of a pinned transfer's
-// channel and receipt rule out a credit, and a settlement in the gap. Otherwise it is a temporary error while the
-// batch is unsettled, because the gateway will see the settlement.
-func (t *tracker) checkPinnedTransfer(ctx context.Context, gapErr error) error {
-	if !t.needsStateProof(gapErr) {
-		return gapErr
-	}
-	if err := t.proveChannelOpen(ctx); err != nil || t.isUnsettledBelowLatestRange() {
-		return err
-	}
-	key := protocol.BuildCommitmentKey(t.transaction.BatchID())
-	commitment, err := t.ledger.Source.ProveState(ctx, key, t.ledger.Source.GetTipHeight())
-	if err != nil {
-		return err
-	}
-	// The block that deleted the commitment may still have to be indexed.
-	if commitment.Value == nil && commitment.Header.Height() <= t.lastIndexedHeight {
-		return cmp.Or(t.ledger.CheckFinalGap(t.getGap()), gapErr)
-	}
-	if err := t.proveNoCredit(ctx); err != nil || t.isUnsettledBelowLatestRange() {
-		return err
-	}
-	return connect.NewError(connect.CodeUnavailable, fmt.Errorf("the transfer was saved at height %d of ledger %s, and the gateway "+
-		"lacks the blocks that show its state until its batch is settled", t.transaction.Height(), t.ledger.ID()))
+	return cmp.Or(t.ledger.CheckCopied(gap), t.describeGap(gap))
 }
 
 func (t *tracker) describeGap(gap eventlog.HeightRange) error {
 	code := connect.CodeOutOfRange
 	if t.ledger.Index.GetLatestRange().First <= gap.First {
-		code = connect.CodeUnavailable // The backfill has just filled it.
+		code = connect.CodeUnavailable // It has just been copied.
 	}
 	return connect.NewError(code, fmt.Errorf("the transfer was saved at height %d of ledger %s, but its outcome may be in a block up to "+
 		"height %d that the gateway lacks", t.transaction.Height(), t.ledger.ID(), gap.Last))
@@ -263,8 +160,8 @@ func (t *tracker) proveNonInclusion(ctx context.Context) (err error) {
 		return nil // A later refreshState finds the transaction.
 	}
 	if connect.CodeOf(err) == connect.CodeOutOfRange {
-		// The backfill may still find the transaction at an archive.
-		return cmp.Or(t.ledger.CheckFinalGap(eventlog.HeightRange{First: t.reference.FirstValidHeight, Last: t.reference.ValidUntilHeight}), err)
+		// An archive may still supply the block.
+		return cmp.Or(t.ledger.CheckCopied(eventlog.HeightRange{First: t.reference.FirstValidHeight, Last: t.reference.ValidUntilHeight}), err)
 	}
 	return err
 }

@@ -64,8 +64,6 @@ type Watch struct {
 	followsBatch  bool
 	// isProving is set while the validators are asked for attestations.
 	isProving bool
-	// isProvingGap is set while awaitGapProof runs. The client does not get stateSaved meanwhile.
-	isProvingGap bool
 	// isProvingDecline is set from the start of awaitDecline until the client has its result.
 	isProvingDecline bool
 	isFinished       bool
@@ -149,7 +147,7 @@ func (w *Watch) Start(signed []byte) {
 			return err
 		}
 		if w.state == stateSaved {
-			return w.checkSettlement()
+			return w.checkSettlementVisible()
 		} else if w.transaction != nil {
 			return nil
 		}
@@ -182,7 +180,6 @@ func (w *Watch) applyStep(step func() error) {
 	switch rejection := protocol.GetRejectionCode(w.rejection); {
 	case err != nil:
 		w.finishWatch(Update{}, err)
-	case w.isProvingGap && w.state == stateSaved:
 	case w.declined != nil && w.decline == nil:
 		if !w.isProvingDecline {
 			w.isProvingDecline = true
@@ -273,37 +270,7 @@ func (w *Watch) checkGap() error {
 	if err := w.refreshState(); err != nil {
 		return err
 	}
-	return w.checkSettlement()
-}
-
-// checkSettlement is checkSettlementVisible, but leaves the result for a pinned transfer to awaitGapProof.
-func (w *Watch) checkSettlement() error {
-	err := w.checkSettlementVisible()
-	if !w.needsStateProof(err) {
-		return err
-	}
-	if !w.isProvingGap {
-		w.isProvingGap = true
-		proving := w.tracker
-		proving.transaction = new(*w.transaction)
-		go w.awaitGapProof(proving, err)
-	}
-	return nil
-}
-
-// awaitGapProof works on a copy of the tracker, so that the mutex is free meanwhile.
-func (w *Watch) awaitGapProof(proving tracker, gapErr error) {
-	err := proving.checkPinnedTransfer(w.ctx, gapErr)
-	w.applyStep(func() error {
-		w.isProvingGap = false
-		w.openChannelHeight = proving.openChannelHeight
-		w.declinedTimeoutHeight = proving.declinedTimeoutHeight
-		// The index may have the settlement before the watch's task has run.
-		if refreshErr := w.refreshState(); refreshErr != nil || w.isFinal() {
-			return refreshErr
-		}
-		return err
-	})
+	return w.checkSettlementVisible()
 }
 
 func checkWatchAge(state proofrelayv1.TransactionState, age time.Duration) error {
