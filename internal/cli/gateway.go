@@ -40,7 +40,7 @@ func (a *application) newGatewayCommand() *cobra.Command {
 		},
 	}
 	flags := command.Flags()
-	flags.StringVar(&options.Directory, "dir", "", "`DIRECTORY` of the index; an empty one is filled from the network")
+	flags.StringVar(&options.Directory, "dir", "", "`DIRECTORY` of the archive and the index; an empty one is filled from the network")
 	flags.StringVar(&options.ListenAddress, "listen", "", "serve the API on `HOST:PORT`")
 	flags.StringVar(&options.RelayListenAddress, "relay-listen", "", "also serve relayers on `HOST:PORT`, where wallets cannot delay them")
 	flags.StringVar(&operatorKeyPath, "operator-key", "", "sign confirmations with the key `FILE` that gateway_keys lists for this operator")
@@ -48,7 +48,7 @@ func (a *application) newGatewayCommand() *cobra.Command {
 	flags.IntVar(&options.MaxWatches, "max-watches", 0, "refuse new wallets while `COUNT` are waiting (default: 10,000 per core)")
 	flags.StringVar(&options.MetricsAddress, "metrics-address", "", "serve metrics and health checks on `HOST:PORT`")
 	flags.StringSliceVar(&options.Upstreams, "upstream", nil, "follow the gateway at `URL` instead of the validators; repeatable")
-	flags.DurationVar(&options.Retention, "retention", 0, "delete blocks older than `DURATION`, even if this is their last copy (default: keep all)")
+	flags.DurationVar(&options.Retention, "retention", 0, "delete blocks older than `DURATION`, so that this gateway is no archive (default: keep all)")
 	flags.StringSliceVar(&trustedProxies, "trusted-proxy", nil, "believe X-Forwarded-For from this IP address or `CIDR`; repeatable")
 	flags.StringVar(&options.TLSCertificateFile, "tls-certificate", "", "serve TLS with the PEM certificate chain in `FILE`")
 	flags.StringVar(&options.TLSKeyFile, "tls-key", "", "`FILE` with the PEM key of --tls-certificate")

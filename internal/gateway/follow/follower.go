@@ -21,6 +21,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/proofrelay/proofrelay/client"
@@ -50,7 +51,7 @@ type Options struct {
 	Source   *upstream.Source
 	Index    *index.Index
 	Observer Observer
-	// Archives are asked for history before the upstream endpoints.
+	// Archives are those of other gateways, which are asked for history before the upstream endpoints.
 	Archives []archive.Source
 	// ImportHistory, if set, adds the blocks that an earlier release has stored. It runs while the tip is followed.
 	ImportHistory func(context.Context, *archivestore.Store) error
@@ -95,8 +96,8 @@ type Follower struct {
 	firstHeight atomic.Uint64
 	// unservedHeights holds the heights that were still missing after the last pass.
 	unservedHeights atomic.Pointer[eventlog.Ranges]
-	// recentMutex is held while recent blocks are copied.
-	recentMutex sync.Mutex
+	// recentSlot is held while recent blocks are copied, or blocks are removed.
+	recentSlot *semaphore.Weighted
 	// hasAccumulator is used only by syncFiles.
 	hasAccumulator bool
 }
@@ -114,6 +115,7 @@ func New(options Options) *Follower {
 	f.tip.Store(&Tip{Replaced: make(chan struct{})})
 	f.head.Store(&Tip{Replaced: make(chan struct{}), completed: make(chan struct{})})
 	close(f.GetHead().completed)
+	f.recentSlot = semaphore.NewWeighted(1)
 	f.unservedHeights.Store(new(eventlog.Ranges))
 	f.hasAccumulator = options.Source.Identity().GenesisVersion >= protocol.Version4
 	if options.Retention > 0 {
@@ -142,7 +144,7 @@ func (f *Follower) Run(ctx context.Context) error {
 		})
 	}
 	scrubArchive := func(ctx context.Context) error { return f.Index.Archive.RunScrub(ctx, f.reportDamage) }
-	for _, run := range []func(context.Context) error{f.Index.RunWriter, f.followRecentBlocks, f.maintainHistory, f.syncFiles, scrubArchive} {
+	for _, run := range []func(context.Context) error{f.Index.RunWriter, f.followRecentBlocks, f.maintainHistory, f.syncFiles, f.storeSeals, scrubArchive} {
 		group.Go(func() error {
 			if err := run(ctx); !errors.Is(err, context.Canceled) {
 				return err

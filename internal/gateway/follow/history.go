@@ -288,31 +288,3 @@ func (f *Follower) downloadSentBatch(ctx context.Context, archives *upstream.Arc
 	}
 	return nil
 }
-
-// syncFiles makes the written blocks durable every syncInterval. Nothing waits for that, because a lost block is copied again.
-func (f *Follower) syncFiles(ctx context.Context) error {
-	for poll.Sleep(ctx, syncInterval) == nil {
-		if err := f.detectAccumulator(ctx); err != nil {
-			return err
-		}
-		if err := f.Index.Sync(); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// detectAccumulator tells the archive when a network that began earlier has reached protocol version 4.
-func (f *Follower) detectAccumulator(ctx context.Context) error {
-	tip := f.GetTip()
-	if f.hasAccumulator || tip.Height == 0 {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, syncInterval)
-	defer cancel()
-	anchor, err := f.Source.FetchAnchor(ctx, tip.Height)
-	if f.hasAccumulator = err == nil && anchor.Accumulator.FirstHeight != 0; !f.hasAccumulator {
-		return nil
-	}
-	return f.Index.Archive.SetFirstHeight(anchor.Accumulator.FirstHeight)
-}

@@ -49,8 +49,10 @@ func (f *Follower) followRecentBlocks(ctx context.Context) error {
 }
 
 func (f *Follower) copyRecentBlocks(ctx context.Context) error {
-	f.recentMutex.Lock()
-	defer f.recentMutex.Unlock()
+	if err := f.recentSlot.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer f.recentSlot.Release(1)
 	for _, gap := range slices.Backward(f.listMissingRecentHeights()) {
 		if _, _, err := f.copyBackward(ctx, gap); err != nil {
 			return err

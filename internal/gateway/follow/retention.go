@@ -49,8 +49,10 @@ func (f *Follower) raiseFirstHeight(height uint64) {
 
 // removeExpiredBlocks does nothing while unexpired blocks are missing, since those may show that a transfer is unsettled.
 func (f *Follower) removeExpiredBlocks(ctx context.Context) error {
-	f.recentMutex.Lock()
-	defer f.recentMutex.Unlock()
+	if err := f.recentSlot.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer f.recentSlot.Release(1)
 	if !f.skipExpiredHeights() {
 		return nil
 	}

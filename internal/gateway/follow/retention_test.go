@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/gateway/index"
@@ -36,7 +37,7 @@ func TestRetentionNeverRemovesTheLatestBlock(t *testing.T) {
 	require.NoError(t, indexes[1].AddBlocks([]*index.VerifiedBlock{other}))
 	_, err = indexes[1].FindFirstRetainedHeight(t.Context(), time.Now())
 	require.NoError(t, err)
-	b := &Follower{Options: Options{Index: indexes[0], Retention: time.Millisecond}}
+	b := &Follower{Options: Options{Index: indexes[0], Retention: time.Millisecond}, recentSlot: semaphore.NewWeighted(1)}
 	b.tip.Store(&Tip{Height: 10, Header: &upstream.Header{Header: ledger.GetBlock(10).Header}})
 
 	require.NoError(t, b.removeExpiredBlocks(t.Context()))

@@ -1,7 +1,6 @@
 package index
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -98,13 +97,13 @@ func sortEntries(buffers []keyBuffer, workerCount int) []keyEntry {
 			ends[bucket]++
 		}
 	}
-	getKey := func(entry keyEntry) []byte { return buffers[entry.bufferIndex].data[entry.offset:][:entry.keyLength] }
+	// The keys of one address share their prefix, and were added in ascending order. Pebble corrects any other tie.
 	_ = runOnWorkers(workerCount, bucketCount, func(bucket int) error {
 		slices.SortFunc(sorted[starts[bucket]:ends[bucket]], func(left, right keyEntry) int {
 			if left.prefix != right.prefix {
 				return cmp.Compare(left.prefix, right.prefix)
 			}
-			return bytes.Compare(getKey(left), getKey(right))
+			return cmp.Compare(uint64(left.bufferIndex)<<32|uint64(left.offset), uint64(right.bufferIndex)<<32|uint64(right.offset))
 		})
 		return nil
 	})

@@ -31,7 +31,9 @@ func (x *Index) ListUncreditedPackets(sent *protocol.BatchSent) (packets []Uncre
 		return nil, err
 	}
 	var credits []protocol.Bitmap
-	if delivery != nil {
+	if delivery != nil && delivery.Credited.Count() == sent.Batch.PacketCount {
+		return nil, nil
+	} else if delivery != nil {
 		credits = append(credits, delivery.Credited)
 	} else if credits, err = x.listAcknowledgements(sent.Batch.BatchID); err != nil {
 		return nil, err

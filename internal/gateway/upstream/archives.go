@@ -3,6 +3,7 @@ package upstream
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,13 +24,14 @@ type Archives struct {
 	HasEveryUpstream bool
 }
 
-// OpenArchives returns those of listed and of the upstream endpoints that answer. Its reader asks them in that order, so
-// that validators serve only what no other archive does. changes are all the set changes.
-func (s *Source) OpenArchives(ctx context.Context, listed []archive.Source, changes []*Header) *Archives {
-	sources := append([]archive.Source(nil), listed...)
-	for _, endpoint := range s.Endpoints() {
-		sources = append(sources, archive.NewHTTPSource(endpoint.URL+archive.EndpointPath, endpoint.HTTPClient))
-	}
+// OpenArchives returns those of the network file's mirrors, gateways and the upstream endpoints that answer. Its reader asks
+// them in that order, so that validators serve only what no other archive does. changes are all the set changes.
+func (s *Source) OpenArchives(ctx context.Context, gateways []archive.Source, changes []*Header) *Archives {
+	options := s.BuildArchiveOptions()
+	mirrorCount := len(options.Sources) - len(s.Endpoints())
+	sources := slices.Insert(options.Sources, mirrorCount, gateways...)
+	options.Sources = nil
+	options.CheckCommit = func(_ context.Context, header *lightclient.Header) error { return s.checkCommit(changes, header) }
 	ctx, cancel := context.WithTimeout(ctx, manifestTimeout)
 	defer cancel()
 	claims := make([]*eventlog.Ranges, len(sources))
@@ -43,26 +45,16 @@ func (s *Source) OpenArchives(ctx context.Context, listed []archive.Source, chan
 	}
 	requests.Wait()
 	archives := &Archives{HasEveryUpstream: true}
-	options := archive.ReaderOptions{
-		Identity:    s.Identity(),
-		TrustCommit: s.verifyOldHeader,
-		CheckCommit: func(_ context.Context, header *lightclient.Header) error { return s.checkCommit(changes, header) },
-	}
 	for index, claimed := range claims {
 		if claimed != nil {
 			archives.Claimed = archives.Claimed.Merge(*claimed)
 			options.Sources = append(options.Sources, sources[index])
-		} else if index >= len(listed) {
+		} else if index >= mirrorCount+len(gateways) {
 			archives.HasEveryUpstream = false
 		}
 	}
 	archives.Reader = archive.NewReader(options)
 	return archives
-}
-
-func (s *Source) verifyOldHeader(ctx context.Context, header *lightclient.Header) error {
-	_, err := s.VerifyHeader(ctx, s.pool.ListInOrder(nil)[0], header.Encode())
-	return err
 }
 
 // checkCommit verifies the votes of a header whose hash is verified, so the set that it names need not be trusted.

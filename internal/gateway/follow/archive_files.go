@@ -1,0 +1,60 @@
+package follow
+
+import (
+	"context"
+	"errors"
+
+	"github.com/proofrelay/proofrelay/internal/archive"
+	"github.com/proofrelay/proofrelay/internal/archive/archivestore"
+	"github.com/proofrelay/proofrelay/internal/poll"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// syncFiles makes the written blocks durable every syncInterval. Nothing waits for that, because a lost block is copied again.
+func (f *Follower) syncFiles(ctx context.Context) error {
+	for poll.Sleep(ctx, syncInterval) == nil {
+		if err := f.detectAccumulator(ctx); err != nil {
+			return err
+		}
+		if err := f.Index.Sync(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// detectAccumulator tells the archive when a network that began earlier has reached protocol version 4.
+func (f *Follower) detectAccumulator(ctx context.Context) error {
+	tip := f.GetTip()
+	if f.hasAccumulator || tip.Height == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, syncInterval)
+	defer cancel()
+	anchor, err := f.Source.FetchAnchor(ctx, tip.Height)
+	if f.hasAccumulator = err == nil && anchor.Accumulator.FirstHeight != 0; !f.hasAccumulator {
+		return nil
+	}
+	return f.Index.Archive.SetFirstHeight(anchor.Accumulator.FirstHeight)
+}
+
+// storeSeals adds to the archive the tree of each seal that governance makes over the blocks before protocol version 4.
+func (f *Follower) storeSeals(ctx context.Context) error {
+	var stored protocol.HistorySeal
+	for f.Source.Identity().GenesisVersion < protocol.Version4 && f.Retention == 0 && poll.Sleep(ctx, maxRetryInterval) == nil {
+		tip := f.GetTip()
+		anchor, err := f.Source.FetchAnchor(ctx, tip.Height)
+		if err != nil || anchor.Seal == stored {
+			continue
+		}
+		switch err := f.Index.Archive.StoreSeal(ctx, f.Source.OpenArchives(ctx, f.Archives, tip.SetChanges).Reader, anchor); {
+		case errors.Is(err, archive.ErrUnavailable), errors.Is(err, archivestore.ErrDamaged):
+			f.Logger.Warn("the tree of the history seal is not stored yet", "error", err.Error())
+		case err != nil:
+			return err
+		default:
+			stored = anchor.Seal
+		}
+	}
+	return nil
+}
