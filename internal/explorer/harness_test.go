@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/archive"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/internal/devnet/devnettest"
 	"github.com/proofrelay/proofrelay/internal/validator/config"
@@ -246,8 +247,9 @@ func (n *testNetwork) waitUntilNextBlocksArePruned() uint64 {
 	require.NoError(n.t, err)
 	height := tip.Height() + 10
 	require.Eventually(n.t, func() bool {
-		_, err := n.Kestrel.GetHeader(n.t.Context(), height)
-		return errors.Is(err, client.ErrHistoryPruned)
+		// The validator's archive drops whole segments, and so keeps the block for longer than its API does.
+		manifests := archive.NewReader(n.Kestrel.BuildArchiveOptions()).ReadManifests(n.t.Context())
+		return len(manifests) == 1 && len(manifests[0].Blocks) > 0 && manifests[0].Blocks[0].First > height
 	}, testTimeout, testPollInterval)
 	return height
 }
