@@ -21,3 +21,7 @@ connections that behave like its own. A validator does not read a connection for
 - A connection's handshake and first refusal have no limit per address. Only a gateway sheds handshakes when it lacks CPU time.
   That first request also escapes a gateway's `AddressIntakeRate`.
 - Each address has its own quota. A total bound needs a fair scheduler of reads and handshakes among addresses, which was not built.
+
+**A failed attempt.** A request that finds both buckets empty waited up to 1 s for a token instead of being refused. That passes the test, whose flood waits for each answer.
+But on virtual time, with 5,000 and 10,000 new connections per second of four requests each, 50% and 86% of the connections still had a request refused, against all of them without the wait.
+The wait also holds memory, so it was not kept.
