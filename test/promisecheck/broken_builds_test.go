@@ -49,7 +49,7 @@ var defects = []defect{
 		mayBreakSupply: true, mayLeaveWorkPending: true,
 		original: "case batch.Settled.IsSet(index):", replacement: "",
 		panicFunction: "settleBatch"},
-	{name: "repeated_settlement", expectedRule: rules.SettleOnce, path: "internal/ledger/execute_relay.go",
+	{name: "repeated_settlement", expectedRule: rules.SettleOnce, path: "internal/ledger/execute_settlement.go",
 		mayLeaveWorkPending: true,
 		original:            "settlement.Refunded,\n\t})", replacement: "settlement.Refunded,\n\t})\n\te.events.relays = append(e.events.relays, e.events.relays[len(e.events.relays)-1])"},
 	{name: "no_order_check", expectedRule: rules.CreditInSequence, path: "internal/ledger/channel/receive.go",
