@@ -49,6 +49,7 @@ func TestWalletMessagesWithOperatorKeys(t *testing.T) {
 	t.Run("without a receipt, SAVED is not deferred", d.testUndeferredSave)
 	t.Run("each block without a credit is proven, up to the timeout", d.testUndeliveredEvidence)
 	t.Run("operators confirm a stall", d.testStallEvidence)
+	t.Run("a watch keeps a transaction until its stalled ledger resumes", d.testHeldSubmission)
 }
 
 func (d operatorDevnet) verifyConfirmation(t *testing.T, root protocol.Hash, confirmations []*trust.Confirmation) *trust.Confirmation {
@@ -189,6 +190,33 @@ func (d operatorDevnet) testStallEvidence(t *testing.T) {
 			renewalCount++
 		}
 	}
+}
+
+// testHeldSubmission continues the stall of testStallEvidence.
+func (d operatorDevnet) testHeldSubmission(t *testing.T) {
+	osprey := d.wallet.Counterparty()
+	var request client.TransferRequest
+	request.Receiver = protocol.FormatAddress("kestrel", d.alice.PublicKey().Address())
+	request.Denom = osprey.Config().Denoms[0].Name
+	request.Amount = protocol.NewAmount(1000)
+	signed, err := osprey.SignTransfer(t.Context(), d.alice, request)
+	require.NoError(t, err)
+	socket := d.gateway.openSocket(t, "")
+	watch := func(query *proofrelayv1.WatchTransactionRequest) {
+		query.LedgerId, query.Transaction, query.Until = "osprey", signed, stateSaved
+		socket.sendRequest(&proofrelayv1.WalletRequest{Request: &proofrelayv1.WalletRequest_Watch{Watch: query}})
+	}
+	watch(new(proofrelayv1.WatchTransactionRequest))
+	require.Equal(t, "unavailable", describeResponse(socket.readResponse()), "a watch without evidence fails")
+	watch(&proofrelayv1.WatchTransactionRequest{ExplainAfterMs: new(uint32(0))})
+	readEvidence(t, socket)
+	readEvidence(t, socket)
+	require.NoError(t, d.StartHost(""))
+	response := socket.readResponse()
+	for response.GetHasMore() {
+		response = socket.readResponse()
+	}
+	require.GreaterOrEqual(t, response.GetUpdate().GetState(), stateSaved, response)
 }
 
 func TestHeaderSlotsRestoreTheSameProofs(t *testing.T) {

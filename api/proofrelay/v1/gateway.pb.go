@@ -687,7 +687,8 @@ type WatchTransactionRequest struct {
 	// transaction's state, whatever known_state is, unless it has sent it, and a WaitEvidence. It renews the evidence before
 	// that expires, but evidence of the source only if it shows a stall. With 0, it answers at once. A known_state of SAVED,
 	// with a transaction, defers SAVED until then, provided that the watch has sent a receipt. Once such a watch has started,
-	// it continues while the gateway has lost a ledger.
+	// it continues while the gateway has lost a ledger. If a stalled source takes no transactions, a gateway with an
+	// operator key keeps one of up to 1,024 bytes in the state UNKNOWN, and submits it after the next block.
 	ExplainAfterMs *uint32 `protobuf:"varint,11,opt,name=explain_after_ms,json=explainAfterMs,proto3,oneof" json:"explain_after_ms,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

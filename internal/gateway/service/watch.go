@@ -57,6 +57,8 @@ type Watch struct {
 	sentRejection         protocol.Code
 	// explanation is nil unless the client has asked for evidence.
 	explanation *explanation
+	// held is nil unless a stalled ledger has refused the submission.
+	held *heldSubmission
 	// isEvidenceDue asks the end of the running step for evidence.
 	isEvidenceDue bool
 	// unsubscribers end the subscription to the execution or, once followsBatch is set, those to the outcome.
@@ -151,7 +153,7 @@ func (w *Watch) Start(signed []byte) {
 		} else if w.transaction != nil {
 			return nil
 		}
-		if err := w.checkProgress(checkCurrent, false); err != nil {
+		if err := w.checkProgress(checkCurrent, w.canHoldSubmission(signed)); err != nil {
 			return err
 		}
 		// The submission of an expired transaction would replace its proven result by an unproven rejection.
@@ -311,7 +313,7 @@ func (w *Watch) submitTransaction(signed []byte) {
 		if submission.Results[0].IsNew {
 			w.requestReceipt(signed)
 		}
-		w.applyStep(func() error { return w.readSubmission(submission) })
+		w.applyStep(func() error { return w.holdSubmission(signed, w.readSubmission(submission)) })
 	})
 }
 

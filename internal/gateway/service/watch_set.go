@@ -74,7 +74,13 @@ func (g *Gateway) checkWatches(watches []*Watch) {
 	for _, w := range watches {
 		// A wallet that expects evidence asks others once it gets none. If the ledger is down, they are no better, and this
 		// watch pushes the result without a further request.
-		w.applyStep(func() error { return w.checkProgress(getLagError, toleratesLag || w.explanation != nil) })
+		w.applyStep(func() error {
+			err := w.checkProgress(getLagError, toleratesLag || w.explanation != nil)
+			if err == nil {
+				w.submitHeld()
+			}
+			return err
+		})
 	}
 }
 
