@@ -982,7 +982,7 @@ type SubmitResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The code "overloaded" is not final: submit the same bytes again, later or elsewhere. It applies to
-	// all new transactions of one sender in the request, so it leaves no gap in account sequences.
+	// all of a sender's new transactions in the request that have an account sequence, so it leaves no gap.
 	Rejection *Rejection `protobuf:"bytes,2,opt,name=rejection,proto3" json:"rejection,omitempty"`
 	// Set only with the code "overloaded".
 	RetryAfterMs  uint32 `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`

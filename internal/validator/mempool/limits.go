@@ -82,18 +82,17 @@ func newLimits() limits {
 }
 
 // getCapacity returns the weight at which the pool refuses level. Until the slot that is one block at the current
-// rate, because whatever does not fit would wait a further interval. Heavy senders leave the last sixteenth to the
+// rate, because whatever does not fit would wait a further interval. Heavy senders of the lowest fee leave the last sixteenth to the
 // others. Each fee class may exceed the capacity of the one below, because it goes first in the block, and the highest
 // stays below limits.peerCapacity. It requires p.mutex.
 func (p *Pool) getCapacity(level shedding.Level) int {
 	schedule := p.options.Schedule
 	sinceSlot := p.options.Now().Sub(schedule.GetNextSlotTime(p.limits.blocks.commitTime))
 	capacity := int(p.limits.rate * (schedule.BlockInterval + min(max(sinceSlot, 0), consensusAllowance)).Seconds())
-	if level.IsHeavy() {
-		capacity -= capacity / 16
-	} else {
-		capacity = max(capacity, minCapacity)
+	if level.IsHeavy() && level.FeeClass == 0 {
+		return capacity - capacity/16
 	}
+	capacity = max(capacity, minCapacity)
 	if feeClass := int(level.FeeClass); feeClass > 0 {
 		capacity += capacity * (8 + feeClass) / 64
 	}

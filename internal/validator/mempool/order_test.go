@@ -31,6 +31,17 @@ func (c *cluster) signWithFee(accountIndex, count int, feeMultiple uint64) (tran
 	return transactions
 }
 
+// signSequencedWithFees returns one transfer for each of feeMultiples, with account sequences from 0.
+func (c *cluster) signSequencedWithFees(accountIndex int, feeMultiples ...uint64) (sequenced [][]byte) {
+	for number, feeMultiple := range feeMultiples {
+		transaction, err := protocol.DecodeTransaction(c.signWithFee(accountIndex, 1, feeMultiple)[0])
+		require.NoError(c.t, err)
+		transaction.Sequence = &protocol.AccountSequence{Number: uint64(number), ValidFromHeight: 1}
+		sequenced = append(sequenced, transaction.Sign(ledgertest.DeriveAccountKey(accountIndex)))
+	}
+	return sequenced
+}
+
 // deliverWithFee pools bundleCount bundles of ten transfers from one peer.
 func (c *cluster) deliverWithFee(pool *Pool, bundleCount int, feeMultiple uint64) {
 	for range bundleCount {
@@ -93,13 +104,7 @@ func TestRequestIsBundledByFeeClass(t *testing.T) {
 
 func TestAccountSequencesStayInOrderAndLowerNoOtherSendersRank(t *testing.T) {
 	c, pool := newSmallCluster(t)
-	var sequenced [][]byte
-	for number, feeMultiple := range []uint64{4, 1, 10} {
-		transaction, err := protocol.DecodeTransaction(c.signWithFee(0, 1, feeMultiple)[0])
-		require.NoError(t, err)
-		transaction.Sequence = &protocol.AccountSequence{Number: uint64(number), ValidFromHeight: 1}
-		sequenced = append(sequenced, transaction.Sign(ledgertest.DeriveAccountKey(0)))
-	}
+	sequenced := c.signSequencedWithFees(0, 4, 1, 10)
 	urgent := c.signWithFee(1, 1, 10)
 	c.requireAccepted(pool, slices.Concat(sequenced, urgent)...)
 	require.Equal(t, slices.Concat(urgent, sequenced), listPooled(pool))
@@ -109,8 +114,15 @@ func TestOverloadedPoolAdmitsAHigherFee(t *testing.T) {
 	c, pool := newSmallCluster(t)
 	chargeLightSenders(pool, 200)
 	c.requireRefused(pool, "rate", c.signWithFee(0, 1, 1)...)
-	c.requireRefused(pool, "rate", append(c.signWithFee(0, 1, 10), c.signWithFee(0, 1, 1)...)...)
-	require.Equal(t, []protocol.Code{protocol.CodeOverloaded, ""}, c.submit(pool, c.signWithFee(0, 1, 1)[0], c.signWithFee(1, 1, 2)[0]))
+	require.Equal(t, []protocol.Code{protocol.CodeOverloaded, "", ""}, c.submit(pool, c.signWithFee(0, 1, 1)[0], c.signWithFee(0, 1, 10)[0], c.signWithFee(1, 1, 2)[0]))
+	c.requireRefused(pool, "rate", c.signSequencedWithFees(2, 1, 10)...)
+}
+
+func TestHeavySenderOfTheLowestFeeCanStillPayMore(t *testing.T) {
+	c, pool := newSmallCluster(t)
+	c.requireAccepted(pool, c.signWithFee(0, 1000, 1)...)
+	pool.flushBundles()
+	require.Equal(t, []protocol.Code{protocol.CodeOverloaded, ""}, c.submit(pool, c.signWithFee(0, 1, 1)[0], c.signWithFee(0, 1, 10)[0]))
 }
 
 func TestFullPoolAdmitsAHigherFee(t *testing.T) {

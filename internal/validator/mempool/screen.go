@@ -92,10 +92,14 @@ func (p *Pool) screenTransactions(request *submission) {
 	})
 	now := p.limits.now()
 	meter := p.limits.shares.MeterRequest(now, request.clientAddress)
-	refusals := p.findRefusedSenders(request, &meter)
+	refusedSenders := p.findRefusedSenders(request, &meter)
+	refusedGroups := p.findRefusedGroups(request, &meter)
 	signatureCount := 0
 	request.filterTransactions(func(transaction *ledger.Transaction, result *Result) bool {
-		overload := refusals[transaction.Sender]
+		overload := refusedSenders[transaction.Sender]
+		if overload == nil && len(refusedGroups) > 0 {
+			overload = refusedGroups[p.findGroup(transaction)]
+		}
 		if overload == nil {
 			signatureCount += transaction.SignatureCount()
 			return true
@@ -106,31 +110,31 @@ func (p *Pool) screenTransactions(request *submission) {
 	p.setBacklogWeight(request, signatureCount)
 }
 
-// findRefusedSenders decides once per sender, because admitting only some of a sender's transactions
-// could leave a gap in its account sequences. The sender has the lowest fee class of its transactions in request.
+// senderGroup is the transactions of one sender in a request that are admitted or refused together: those with an account
+// sequence, of which a part could leave a gap, or else those of one fee class. A gateway's request can have transactions
+// of one sender from several clients, and a low fee must not cause the refusal of a high one.
+type senderGroup struct {
+	sender      protocol.Address
+	isSequenced bool
+	// feeClass is 0 if isSequenced.
+	feeClass protocol.FeeClass
+}
+
+func (p *Pool) findGroup(transaction *ledger.Transaction) senderGroup {
+	if transaction.AccountSequence() != nil {
+		return senderGroup{sender: transaction.Sender, isSequenced: true}
+	}
+	return senderGroup{sender: transaction.Sender, feeClass: p.reservations.state.GetFeeClass(transaction)}
+}
+
+// findRefusedSenders returns the senders whose transactions are likely to fail, or have too many approvals.
 func (p *Pool) findRefusedSenders(request *submission, meter *shedding.Meter) map[protocol.Address]*OverloadError {
 	now := p.limits.now()
 	p.limits.senderFailures.AdvanceTime(now)
-	isOverloaded := p.checkOverload(request, meter, meter.GetLevel(math.MaxInt, 0)) != nil
 	refusals := make(map[protocol.Address]*OverloadError)
-	type demand struct {
-		weight   int
-		feeClass protocol.FeeClass
-	}
-	demands := make(map[protocol.Address]demand)
 	for index := range request.transactions {
 		transaction := &request.transactions[index]
-		sender := transaction.Sender
-		// Governance has limits of its own, on approvals and on pooled operations, which customers cannot use up.
-		if isOverloaded && transaction.Kind != protocol.OperationGovernance {
-			feeClass := p.reservations.getEffectiveFeeClass(transaction)
-			earlier, isRepeated := demands[sender]
-			if isRepeated {
-				feeClass = min(feeClass, earlier.feeClass)
-			}
-			demands[sender] = demand{earlier.weight + p.reservations.limits.WeighTransaction(transaction), feeClass}
-		}
-		switch {
+		switch sender := transaction.Sender; {
 		case refusals[sender] != nil:
 		case p.isLikelyToFail(sender) && meter.GetLevel(meter.GetSenderWeight(sender), 0).IsHeavy():
 			refusals[sender] = newOverloadError("sender_failures", p.options.Schedule.BlockInterval)
@@ -141,10 +145,32 @@ func (p *Pool) findRefusedSenders(request *submission, meter *shedding.Meter) ma
 			}
 		}
 	}
-	for sender, offered := range demands {
-		level := meter.GetLevel(meter.GetSenderWeight(sender)+offered.weight, offered.feeClass)
+	return refusals
+}
+
+// findRefusedGroups returns the groups that an overload refuses. Each has the lowest fee class of its transactions, and
+// the weight of all of its sender's.
+func (p *Pool) findRefusedGroups(request *submission, meter *shedding.Meter) map[senderGroup]*OverloadError {
+	if p.checkOverload(request, meter, meter.GetLevel(math.MaxInt, 0)) == nil {
+		return nil
+	}
+	weights := make(map[protocol.Address]int)
+	feeClasses := make(map[senderGroup]protocol.FeeClass)
+	for index := range request.transactions {
+		// Governance has limits of its own, on approvals and on pooled operations, which customers cannot use up.
+		if transaction := &request.transactions[index]; transaction.Kind != protocol.OperationGovernance {
+			weights[transaction.Sender] += p.reservations.limits.WeighTransaction(transaction)
+			group, feeClass := p.findGroup(transaction), p.reservations.getEffectiveFeeClass(transaction)
+			if earlier, isRepeated := feeClasses[group]; !isRepeated || feeClass < earlier {
+				feeClasses[group] = feeClass
+			}
+		}
+	}
+	refusals := make(map[senderGroup]*OverloadError)
+	for group, feeClass := range feeClasses {
+		level := meter.GetLevel(meter.GetSenderWeight(group.sender)+weights[group.sender], feeClass)
 		if overload := p.checkOverload(request, meter, level); overload != nil {
-			refusals[sender] = overload
+			refusals[group] = overload
 		}
 	}
 	return refusals

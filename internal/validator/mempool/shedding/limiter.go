@@ -16,6 +16,7 @@ package shedding
 import (
 	"math/bits"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/proofrelay/proofrelay/protocol"
@@ -31,7 +32,7 @@ const (
 	levelCount        = senderClassCount * addressClassCount
 
 	// A sender with more than 1/dominantSenderDivisor of the ledger's maximum rate is dominant. All of
-	// them together sustain 1/dominantShareDivisor of it. The adaptive limits react only after a late
+	// them together sustain 1/dominantShareDivisor of it, the highest fees first. The adaptive limits react only after a late
 	// block, so without this one account could make blocks late by filling them.
 	dominantSenderDivisor = 16
 	dominantShareDivisor  = 4
@@ -62,6 +63,22 @@ func (l Level) getIndex() int { return l.senderClass*addressClassCount + l.addre
 // IsHeavy reports whether the sender has a recent weight of at least 256.
 func (l Level) IsHeavy() bool { return l.senderClass >= 3 }
 
+// classWeights and classBuckets are indexed by fee class.
+type (
+	classWeights [protocol.MaxFeeClass + 1]int
+	classBuckets [protocol.MaxFeeClass + 1]Bucket
+)
+
+// takeTokens charges each bucket for its class and the higher ones.
+func (b *classBuckets) takeTokens(now time.Time, weights *classWeights) {
+	total := 0
+	for class, weight := range slices.Backward(weights[:]) {
+		if total += weight; total > 0 {
+			b[class].TakeTokens(now, total)
+		}
+	}
+}
+
 // Limiter is the rate limit of one validator.
 type Limiter struct {
 	senders        *Sketch[protocol.Address]
@@ -71,9 +88,9 @@ type Limiter struct {
 	// share of the rate, which its peers cannot take.
 	ledgerTokens   [levelCount]Bucket
 	localTokens    [levelCount]Bucket
-	dominantTokens Bucket
-	// feeTokens is indexed by fee class, from 1. displacementTokens bounds what those classes charge to the lightest level.
-	feeTokens          [protocol.MaxFeeClass + 1]Bucket
+	dominantTokens classBuckets
+	// feeTokens is unused for class 0. displacementTokens bounds what the other classes charge to the lightest level.
+	feeTokens          classBuckets
 	displacementTokens Bucket
 }
 
@@ -90,10 +107,10 @@ func (l *Limiter) SetRates(now time.Time, rates Rates) {
 		l.localTokens[index].SetRate(now, rates.Current/validatorCount, rates.Burst/validatorCount)
 	}
 	for class := range l.feeTokens {
+		l.dominantTokens[class].SetRate(now, rates.Maximum/dominantShareDivisor, rates.Burst)
 		l.feeTokens[class].SetRate(now, PriorityShare*rates.Current, PriorityShare*rates.Burst)
 	}
 	l.displacementTokens.SetRate(now, PriorityShare*rates.Current, PriorityShare*rates.Burst)
-	l.dominantTokens.SetRate(now, rates.Maximum/dominantShareDivisor, rates.Burst)
 	// At any rate, one plain transaction does not make its sender dominant.
 	l.dominantWeight = max(1, int(rates.Maximum*usageWindow.Seconds()/dominantSenderDivisor))
 }
@@ -123,10 +140,10 @@ type Meter struct {
 	address      netip.Addr
 	addressClass int
 
-	weights        [levelCount]int
-	dominantWeight int
-	// feeWeights is indexed by fee class. displacingWeight is the part of it that counts as the lightest level.
-	feeWeights       [protocol.MaxFeeClass + 1]int
+	weights         [levelCount]int
+	dominantWeights classWeights
+	// displacingWeight is the part of feeWeights that counts as the lightest level.
+	feeWeights       classWeights
 	displacingWeight int
 }
 
@@ -176,7 +193,7 @@ func (m *Meter) GetShareDelay(level Level) time.Duration {
 	if !level.isDominant {
 		return 0
 	}
-	return m.limiter.dominantTokens.GetRefillDelay(m.now)
+	return m.limiter.dominantTokens[level.FeeClass].GetRefillDelay(m.now)
 }
 
 // AddTransaction records an admitted transaction.
@@ -189,16 +206,13 @@ func (m *Meter) AddTransaction(sender protocol.Address, feeClass protocol.FeeCla
 		m.weights[level.getIndex()] += weight
 	}
 	if level.isDominant {
-		m.dominantWeight += weight
+		m.dominantWeights[feeClass] += weight
 	}
 }
 
 // ChargeTokens charges the added transactions. It ends the use of m.
 func (m *Meter) ChargeTokens() {
-	for class, feeWeight := protocol.MaxFeeClass, 0; class > 0; class-- {
-		feeWeight += m.feeWeights[class]
-		m.limiter.feeTokens[class].TakeTokens(m.now, feeWeight)
-	}
+	m.limiter.feeTokens.takeTokens(m.now, &m.feeWeights)
 	m.limiter.displacementTokens.TakeTokens(m.now, m.displacingWeight)
 	total := m.displacingWeight
 	for index, weight := range m.weights {
@@ -208,7 +222,7 @@ func (m *Meter) ChargeTokens() {
 			m.limiter.localTokens[index].TakeTokens(m.now, total)
 		}
 	}
-	m.limiter.dominantTokens.TakeTokens(m.now, m.dominantWeight)
+	m.limiter.dominantTokens.takeTokens(m.now, &m.dominantWeights)
 	if m.isLocal {
 		m.limiter.addresses.AddWeight(m.address, total)
 	}

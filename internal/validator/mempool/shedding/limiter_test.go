@@ -99,6 +99,7 @@ func TestHigherFeeIsAdmittedFirstAndLeavesAQuarterOfTheRate(t *testing.T) {
 		"higher fees overload":      {[]flow{{1000, many, 1, 1000}, {20_000, 50, 1, 7000}, {2000, many, 1, 2000}}, []protocol.FeeClass{4, 2}, 0},
 		"heavy senders pay more":    {[]flow{{30_000, 50, 1, 7500}, {20_000, many, 1, 2500}}, []protocol.FeeClass{1}, 2},
 		"a peer admits higher fees": {[]flow{{5000, many, 0, 5000}, {20_000, many, 1, 5000}}, []protocol.FeeClass{1}, 1},
+		"dominant senders":          {[]flow{{2000, 1, 1, 2000}, {30_000, 1, 1, 680}}, []protocol.FeeClass{3}, 0},
 		"a dominant sender":         {[]flow{{30_000, 1, 1, 2500}, {3000, many, 1, 3000}}, []protocol.FeeClass{9}, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
