@@ -25,15 +25,18 @@ func (n *testNode) getArchiveURL() string {
 	return "http://" + n.config.APIAddress + archive.EndpointPath
 }
 
-func TestValidatorsThatAllLostTheirHistoryRepairItFromOneMirror(t *testing.T) {
+func TestValidatorsThatAllLostTheirHistoryRepairItFromOneStaleMirror(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, defaultCluster)
 	paymentHeight := c.executeOperation(&protocol.Send{Payment: newPayment()})
 	lastHeight := c.nodes[0].getHeight()
-	waitForHeight(lastHeight+3, c.nodes...)
-	stopNodes(c.nodes...)
+	stopNodes(c.nodes[0])
 	mirrorDirectory := filepath.Join(t.TempDir(), "mirror")
 	require.NoError(t, os.CopyFS(mirrorDirectory, os.DirFS(c.nodes[0].getArchiveDirectory())))
+	// The mirror is stale: the blocks from here on are lost, but their hashes are in the path of every earlier block.
+	startNodes(c.nodes[0])
+	waitForHeight(2*lastHeight+2, c.nodes...)
+	stopNodes(c.nodes...)
 	mirror := httptest.NewServer(http.FileServer(http.Dir(mirrorDirectory)))
 	defer mirror.Close()
 	forged := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = writer.Write(make([]byte, 4096)) }))

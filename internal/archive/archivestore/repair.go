@@ -55,10 +55,7 @@ func (s *Store) CheckSegment(ctx context.Context, height uint64) (damaged eventl
 	segment := layout.GetSegmentHeights(height)
 	for height := max(segment.First, firstHeight); firstHeight != 0 && height <= segment.Last; height++ {
 		if header, err := s.GetHeader(height); err == nil {
-			s.writeMutex.Lock()
-			_, err = s.splitHeader(firstHeight, header)
-			s.writeMutex.Unlock()
-			if err != nil {
+			if err := s.AppendCommit(header); err != nil {
 				return damaged, err
 			}
 		}

@@ -143,25 +143,29 @@ func (s *Store) splitHeader(firstHeight uint64, header *lightclient.Header) ([]b
 	if leaf.Height <= getLastInlineHeight(firstHeight) {
 		return header.Encode(), nil
 	}
-	return header.RemoveVotes().Encode(), s.appendCommit(header)
+	if header.HasVotes() {
+		record, err := layout.EncodeRecord(leaf.Height, header.Encode(), nil, nil)
+		if err == nil {
+			err = s.commits.appendRecord(leaf.Height, record)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return header.RemoveVotes().Encode(), nil
 }
 
-func (s *Store) appendCommit(header *lightclient.Header) error {
-	if !header.HasVotes() {
-		return nil
-	}
-	record, err := layout.EncodeRecord(header.Height(), header.Encode(), nil, nil)
-	if err != nil {
-		return err
-	}
-	return s.commits.appendRecord(header.Height(), record)
-}
-
-// AppendCommit adds the signed header of a block that was appended without votes.
+// AppendCommit stores the hash and the commit of a block of the accumulator, whether or not the store has its events.
+// Other blocks' paths need that hash, even if the events never return.
 func (s *Store) AppendCommit(header *lightclient.Header) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	return s.appendCommit(header)
+	firstHeight := s.firstHeight.Load()
+	if firstHeight == 0 || header.Height() < firstHeight {
+		return nil
+	}
+	_, err := s.splitHeader(firstHeight, header)
+	return err
 }
 
 // Append adds a verified block with all its bodies. It ignores what is already stored.

@@ -81,8 +81,12 @@ func (s *Store) repairHistory() error {
 		return err
 	}
 	s.reportDamage(damaged)
+	hasRestored, err := s.history.RestoreHashes(eventlog.HeightRange{First: s.lowestHeight, Last: s.LatestHeight()})
+	if err != nil {
+		return err
+	}
 	hasWritten, err := s.history.RepairIndex()
-	if hasWritten && err == nil {
+	if (hasRestored || hasWritten) && err == nil {
 		s.triggerMaintenance() // One run per pass keeps the wait of Close and ImportSnapshot short.
 	}
 	return err

@@ -194,7 +194,8 @@ func TestImportSnapshotKeepsEarlierHistoryAndItsGapCanBeFilled(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, eventlog.Ranges{{First: 1, Last: 8}, {First: 51, Last: 100}}, searched)
 	require.Equal(t, eventlog.Ranges{{First: 9, Last: 50}}, s.ListHistoryGaps())
-	require.ErrorContains(t, s.FillHistoryGap([]FetchedBlock{{LoggedBlock: LoggedBlock{Height: 8}}}), "not within a gap")
+	require.ErrorContains(t, s.FillHistoryGap([]FetchedBlock{{LoggedBlock: LoggedBlock{Height: 101}}}), "not within a gap")
+	require.NoError(t, s.FillHistoryGap([]FetchedBlock{{*buildHeaderOnlyBlock(8), buildEvents(8)}}), "a repair may close a gap during its download")
 	require.NoError(t, errors.Join(fillGaps(s), s.Close()))
 
 	s = openStore(t, options)

@@ -47,7 +47,7 @@ type Options struct {
 }
 
 // History is an event history. It is safe for concurrent use, except that the caller serializes
-// Append with SkipTo, and SkipTo, Prune, MigrateOldEvents, RemoveDamaged, RepairIndex and MergeIndex with each other.
+// Append with SkipTo, and SkipTo, Prune, MigrateOldEvents, RemoveDamaged, RestoreHashes, RepairIndex and MergeIndex with each other.
 type History struct {
 	disk       *disk.Disk
 	archive    *archivestore.Store
@@ -74,6 +74,8 @@ type History struct {
 
 	// unprobed are the heights whose segments RemoveDamaged has yet to probe.
 	unprobed eventlog.Ranges
+	// restored are the missing heights that RestoreHashes has looked up in the block log.
+	restored eventlog.Ranges
 }
 
 // Open recovers the durable history and starts the writer. The History closes options.Archive.

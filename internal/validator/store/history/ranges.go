@@ -96,14 +96,13 @@ type Block struct {
 	Events       []protocol.EncodedEvent
 }
 
-// Fill durably adds consecutive blocks, all within a gap, after it has committed batch. Lookups search them after the
-// next RepairIndex.
+// Fill durably adds ascending blocks below the next Append, after it has committed batch. It ignores those that a repair has
+// restored meanwhile. Lookups search them after the next RepairIndex.
 func (h *History) Fill(batch disk.Batch, blocks []Block) error {
-	heights := eventlog.HeightRange{First: blocks[0].Height, Last: blocks[len(blocks)-1].Height}
-	if retained, lastHeight := h.GetRanges(); heights.Last > lastHeight || len(retained.Intersect(heights)) > 0 {
-		return fmt.Errorf("heights %d to %d are not within a gap of the history, which has %s", heights.First, heights.Last, retained)
+	if height, lastHeight := blocks[len(blocks)-1].Height, h.getBounds().Last; height > lastHeight {
+		return fmt.Errorf("height %d is not within a gap of the history, which ends at height %d", height, lastHeight)
 	}
-	if err := h.IncludeHeight(batch, heights.First); err != nil {
+	if err := h.IncludeHeight(batch, blocks[0].Height); err != nil {
 		return err
 	}
 	for _, block := range blocks {

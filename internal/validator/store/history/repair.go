@@ -1,12 +1,14 @@
 package history
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/proofrelay/proofrelay/internal/archive/layout"
 	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/fileio/disk"
 	"github.com/proofrelay/proofrelay/internal/validator/store/keyindex"
+	"github.com/proofrelay/proofrelay/lightclient"
 )
 
 // probesPerPass spreads the check of all segments over many blocks, since a disk may be slow.
@@ -25,6 +27,35 @@ func (h *History) RemoveDamaged() (damaged eventlog.Ranges, err error) {
 	}
 	damaged, err = h.archive.RemoveDamaged()
 	return damaged, h.convertReadError(0, err)
+}
+
+// RestoreHashes gives the archive the hashes and commits of some missing blocks whose headers are in the block log, and
+// reports whether more may remain. Without a lost block's hash, no earlier block in the same peak of the accumulator could
+// be verified. logged bounds the heights of the log.
+func (h *History) RestoreHashes(logged eventlog.HeightRange) (hasMore bool, err error) {
+	retained, lastHeight := h.GetRanges()
+	firstHeight := h.accumulatorFirstHeight.Load()
+	missing := retained.Complement(eventlog.HeightRange{First: max(firstHeight, logged.First), Last: min(lastHeight, logged.Last)})
+	h.restored = h.restored.Overlap(missing) // A height that is lost again is looked up again.
+	pending := missing.Overlap(h.restored.Complement(logged))
+	if firstHeight == 0 || len(pending) == 0 {
+		return false, nil
+	}
+	heights := pending[len(pending)-1]
+	heights.First = max(heights.First, max(heights.Last, maxUnflushedBlocks)-maxUnflushedBlocks)
+	h.restored = h.restored.Union(heights)
+	return true, h.changeArchive(func() error {
+		err := h.passFirstHeight()
+		for height := heights.First; height <= heights.Last && err == nil; height++ {
+			// The log lacks the heights that a snapshot skipped. An I/O error is sticky.
+			if encoded, readErr := h.readHeader(height); readErr == nil {
+				if header, decodeErr := lightclient.DecodeHeader(encoded); decodeErr == nil {
+					err = h.archive.AppendCommit(header)
+				}
+			}
+		}
+		return cmp.Or(err, h.archive.Sync())
+	})
 }
 
 // MigrateOldEvents moves some heights from the event files of an earlier release to the archive. It returns those that

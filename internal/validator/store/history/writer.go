@@ -61,13 +61,18 @@ func (h *History) writeBlock(block *queuedBlock) error {
 
 func (h *History) appendToArchive(height uint64, header []byte, events []protocol.EncodedEvent) error {
 	return h.changeArchive(func() error {
-		if firstHeight := h.accumulatorFirstHeight.Load(); firstHeight != 0 {
-			if err := h.archive.SetFirstHeight(firstHeight); err != nil {
-				return err
-			}
+		if err := h.passFirstHeight(); err != nil {
+			return err
 		}
 		return h.archive.AppendEncoded(height, header, events)
 	})
+}
+
+func (h *History) passFirstHeight() error {
+	if firstHeight := h.accumulatorFirstHeight.Load(); firstHeight != 0 {
+		return h.archive.SetFirstHeight(firstHeight)
+	}
+	return nil
 }
 
 // changeArchive makes the archive's write errors sticky, as those of the rest of the directory are.
