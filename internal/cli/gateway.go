@@ -45,7 +45,7 @@ func (a *application) newGatewayCommand() *cobra.Command {
 	flags.StringVar(&options.RelayListenAddress, "relay-listen", "", "also serve relayers on `HOST:PORT`, where wallets cannot delay them")
 	flags.StringVar(&operatorKeyPath, "operator-key", "", "sign confirmations with the key `FILE` that gateway_keys lists for this operator")
 	flags.StringVar(&passphrasePath, "passphrase-file", "", "`FILE` whose first line is the passphrase of --operator-key")
-	flags.IntVar(&options.MaxWatches, "max-watches", 0, "refuse new wallets while `COUNT` are waiting (default: 10,000 per core)")
+	flags.IntVar(&options.MaxWatches, "max-watches", 0, "refuse new wallets while `COUNT` are waiting (default: 14,000 per core)")
 	flags.StringVar(&options.MetricsAddress, "metrics-address", "", "serve metrics and health checks on `HOST:PORT`")
 	flags.StringSliceVar(&options.Upstreams, "upstream", nil, "follow the gateway at `URL` instead of the validators; repeatable")
 	flags.DurationVar(&options.Retention, "retention", 0, "delete blocks older than `DURATION`, so that this gateway is no archive (default: keep all)")

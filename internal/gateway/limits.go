@@ -15,7 +15,7 @@ const (
 	// reservedFiles are the descriptors of both indexes and of the upstream connections.
 	reservedFiles = 1000
 	// watchesPerCore is what one core can finish within about two seconds of a block, and hold in 500 MB.
-	watchesPerCore = 10_000
+	watchesPerCore = 14_000
 	// intakeRatePerCore leaves one client about a quarter of the CPU time for the smallest requests.
 	intakeRatePerCore = 2000
 	// spareConnections are for clients without a watch.
