@@ -34,7 +34,7 @@ func (h history) writeDirectory(b *testing.B) (directory string) {
 	require.NoError(b, err)
 	require.NoError(b, store.SetFirstHeight(1))
 	for _, block := range h.blocks {
-		require.NoError(b, store.AppendEncoded(block.Header.Height(), block.Header.Encode(), block.Events))
+		require.NoError(b, store.Append(block))
 	}
 	require.NoError(b, store.Sync())
 	return directory

@@ -93,6 +93,8 @@ type Result struct {
 	Trailer protocol.Trailer
 	// Events are the leaves of Trailer.EventsRoot, with their bodies.
 	Events []protocol.EncodedEvent
+	// EntriesHashes are the leaves of Trailer.EntriesRoot, or nil in version 1.
+	EntriesHashes []protocol.Hash
 	// PaymentRecords are what the block appends to the payment log.
 	PaymentRecords []paymentlog.Record
 	// Skipped is in block order. It is not part of consensus.

@@ -142,17 +142,18 @@ func (l *eventLog) hashEvent(event protocol.Event) hashedEvent {
 	return hashed
 }
 
-// commitEvents sets the roots of all the block's events in trailer, and returns their encodings.
-func (l *eventLog) commitEvents(events []hashedEvent, trailer *protocol.Trailer) []protocol.EncodedEvent {
-	encoded := make([]protocol.EncodedEvent, len(events))
-	entriesHashes := make([]protocol.Hash, len(events))
+// commitEvents sets the roots of all the block's events in trailer, and returns the leaves under each.
+func (l *eventLog) commitEvents(events []hashedEvent, trailer *protocol.Trailer) (encoded []protocol.EncodedEvent, entriesHashes []protocol.Hash) {
+	encoded = make([]protocol.EncodedEvent, len(events))
+	entriesHashes = make([]protocol.Hash, len(events))
 	for index := range events {
 		encoded[index] = events[index].EncodedEvent
 		entriesHashes[index] = events[index].entriesHash
 	}
 	trailer.EventsRoot = protocol.ComputeEventsRoot(encoded)
-	if l.hasEntries() {
-		trailer.EntriesRoot = protocol.ComputeMerkleRoot(entriesHashes)
+	if !l.hasEntries() {
+		return encoded, nil
 	}
-	return encoded
+	trailer.EntriesRoot = protocol.ComputeMerkleRoot(entriesHashes)
+	return encoded, entriesHashes
 }

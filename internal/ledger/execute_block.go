@@ -150,11 +150,12 @@ func (e *execution) finishBlock(proposer protocol.Address, relays []*Relay) *Res
 	}))
 	trailer.ProtocolRoot = state.ProtocolRoot()
 	trailer.BalancesRoot = state.BalancesRoot()
-	encodedEvents := e.events.commitEvents(events, &trailer)
+	encodedEvents, entriesHashes := e.events.commitEvents(events, &trailer)
 	return &Result{
 		State:          state,
 		Trailer:        trailer,
 		Events:         encodedEvents,
+		EntriesHashes:  entriesHashes,
 		PaymentRecords: e.paymentRecords,
 		Skipped:        e.skipped,
 		Counts:         e.counts,

@@ -203,7 +203,7 @@ func (r *Replica) commitBlock(decision consensus.Decision, executed *execution) 
 func (r *Replica) publishBlock(logged *store.LoggedBlock, header *lightclient.Header, executed *execution) error {
 	executed.result.State = executed.result.State.WithBlockHash(header.Hash())
 	r.options.Store.SetAccumulatorFirstHeight(executed.result.State.GetAccumulatorFirstHeight())
-	if err := r.options.Store.AppendEvents(logged.Height, executed.result.Events); err != nil {
+	if err := r.options.Store.AppendEvents(logged.Height, executed.result.Events, executed.result.EntriesHashes...); err != nil {
 		return err
 	}
 	r.options.Store.GetPaymentLog().Append(executed.result.PaymentRecords, executed.result.State.GetPaymentLogHead())

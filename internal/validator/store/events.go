@@ -9,15 +9,16 @@ import (
 
 // AppendEvents adds the events of a block in the log to the history, where they are readable at
 // once and written in the background. Every height must be appended, in order, also during a replay;
-// a height that is already stored is ignored. The caller must not modify events afterwards.
-func (s *Store) AppendEvents(height uint64, events []protocol.EncodedEvent) error {
+// a height that is already stored is ignored. The caller must not modify events afterwards. The events'
+// entriesHashes are computed again if they are omitted.
+func (s *Store) AppendEvents(height uint64, events []protocol.EncodedEvent, entriesHashes ...protocol.Hash) error {
 	return s.runOperation(func() error {
 		s.appendMutex.Lock()
 		defer s.appendMutex.Unlock()
 		if height > s.LatestHeight() {
 			return fmt.Errorf("events have height %d, but the block log ends at %d", height, s.LatestHeight())
 		}
-		return s.history.Append(height, events)
+		return s.history.Append(height, events, entriesHashes)
 	})
 }
 

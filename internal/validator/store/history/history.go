@@ -32,6 +32,7 @@ const maxQueuedBlocks = 4
 type queuedBlock struct {
 	blockReader
 	encodedEvents []protocol.EncodedEvent
+	entriesHashes []protocol.Hash
 	// indexed and written are closed in this order, also after a failure.
 	indexed, written chan struct{}
 }
@@ -109,8 +110,8 @@ func (h *History) SetAccumulatorFirstHeight(firstHeight uint64) {
 }
 
 // Append adds the events of the next height, which the caller must not modify afterwards. It
-// ignores a height that was appended before.
-func (h *History) Append(height uint64, events []protocol.EncodedEvent) error {
+// ignores a height that was appended before. entriesHashes may be nil.
+func (h *History) Append(height uint64, events []protocol.EncodedEvent, entriesHashes []protocol.Hash) error {
 	if err := h.disk.Err(); err != nil {
 		return err
 	}
@@ -119,7 +120,7 @@ func (h *History) Append(height uint64, events []protocol.EncodedEvent) error {
 	} else if height != lastHeight+1 {
 		return fmt.Errorf("events have height %d, expected %d", height, lastHeight+1)
 	}
-	block := &queuedBlock{encodedEvents: events, indexed: make(chan struct{}), written: make(chan struct{})}
+	block := &queuedBlock{encodedEvents: events, entriesHashes: entriesHashes, indexed: make(chan struct{}), written: make(chan struct{})}
 	block.blockReader = blockReader{height: height, events: eventlog.DescribeEvents(events), readBodies: block.selectBodies}
 	h.queueMutex.Lock()
 	h.bounds.Last = height

@@ -106,7 +106,7 @@ func (h *History) Fill(batch disk.Batch, blocks []Block) error {
 		return err
 	}
 	for _, block := range blocks {
-		if err := h.appendToArchive(block.Height, block.SignedHeader, block.Events); err != nil {
+		if err := h.appendToArchive(block.Height, block.SignedHeader, block.Events, nil); err != nil {
 			return err
 		}
 	}

@@ -45,7 +45,7 @@ func (h *History) writeBlock(block *queuedBlock) error {
 	}
 	header, err := h.readHeader(block.height)
 	if err == nil {
-		err = h.appendToArchive(block.height, header, block.encodedEvents)
+		err = h.appendToArchive(block.height, header, block.encodedEvents, block.entriesHashes)
 	}
 	if err != nil {
 		return err
@@ -59,12 +59,12 @@ func (h *History) writeBlock(block *queuedBlock) error {
 	return nil
 }
 
-func (h *History) appendToArchive(height uint64, header []byte, events []protocol.EncodedEvent) error {
+func (h *History) appendToArchive(height uint64, header []byte, events []protocol.EncodedEvent, entriesHashes []protocol.Hash) error {
 	return h.changeArchive(func() error {
 		if err := h.passFirstHeight(); err != nil {
 			return err
 		}
-		return h.archive.AppendEncoded(height, header, events)
+		return h.archive.AppendEncoded(height, header, events, entriesHashes...)
 	})
 }
 
