@@ -16,14 +16,10 @@
 package archive
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"math"
 
-	"connectrpc.com/connect"
-
-	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -72,30 +68,6 @@ func (a *Anchor) GetLastOldHeight() uint64 {
 
 // IsBeforeAccumulator reports whether height is at most GetLastOldHeight.
 func (a *Anchor) IsBeforeAccumulator(height uint64) bool { return height <= a.GetLastOldHeight() }
-
-// StateProver is the part of a LedgerService client that FetchAnchor needs.
-type StateProver interface {
-	GetStateProof(context.Context, *connect.Request[proofrelayv1.GetStateProofRequest]) (*connect.Response[proofrelayv1.GetStateProofResponse], error)
-}
-
-// FetchAnchor returns the anchor at the latest height of one endpoint.
-func FetchAnchor(ctx context.Context, endpoint StateProver, verifyHeader lightclient.HeaderVerifier) (*Anchor, error) {
-	return BuildAnchor(func(key []byte) (*lightclient.Header, []byte, error) {
-		response, err := endpoint.GetStateProof(ctx, connect.NewRequest(&proofrelayv1.GetStateProofRequest{Key: key}))
-		if err != nil {
-			return nil, nil, err
-		}
-		header, err := verifyHeader(response.Msg.GetHeader())
-		if err != nil {
-			return nil, nil, err
-		}
-		entry := lightclient.Entry{Key: key}
-		if len(response.Msg.GetValue()) > 0 {
-			entry.Value = response.Msg.GetValue()
-		}
-		return header, entry.Value, lightclient.VerifyEntry(header.Trailer.ProtocolRoot, entry, response.Msg.GetProof())
-	})
-}
 
 // BuildAnchor returns the anchor from readEntry, which returns a verified header and the value of key under it, or nil.
 func BuildAnchor(readEntry func(key []byte) (header *lightclient.Header, value []byte, err error)) (*Anchor, error) {

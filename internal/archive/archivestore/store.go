@@ -170,11 +170,16 @@ func (s *Store) AppendCommit(header *lightclient.Header) error {
 
 // Append adds a verified block with all its bodies. It ignores what is already stored.
 func (s *Store) Append(block *archive.Block) error {
-	return s.AppendEncoded(block.Header.Height(), block.Header.Encode(), block.Events, block.EntriesHashes...)
+	return s.AppendHashed(block.Header.Height(), block.Header.Encode(), block.Events, block.EntriesHashes)
 }
 
-// AppendEncoded is Append for an encoded header. It computes the events' entriesHashes if they are omitted.
-func (s *Store) AppendEncoded(height uint64, encodedHeader []byte, events []protocol.EncodedEvent, entriesHashes ...protocol.Hash) error {
+// AppendEncoded is Append for an encoded header.
+func (s *Store) AppendEncoded(height uint64, encodedHeader []byte, events []protocol.EncodedEvent) error {
+	return s.AppendHashed(height, encodedHeader, events, nil)
+}
+
+// AppendHashed is AppendEncoded for a caller that has the events' entriesHashes. It computes them if they are nil.
+func (s *Store) AppendHashed(height uint64, encodedHeader []byte, events []protocol.EncodedEvent, entriesHashes []protocol.Hash) error {
 	firstHeight, storedHeader := s.firstHeight.Load(), encodedHeader
 	if firstHeight != 0 && height >= firstHeight {
 		header, err := lightclient.DecodeHeader(encodedHeader)
@@ -201,7 +206,7 @@ func (s *Store) AppendEncoded(height uint64, encodedHeader []byte, events []prot
 	s.writeMutex.Lock()
 	if firstHeight != s.firstHeight.Load() { // SetFirstHeight has run meanwhile, and did not see this block.
 		s.writeMutex.Unlock()
-		return s.AppendEncoded(height, encodedHeader, events, entriesHashes...)
+		return s.AppendHashed(height, encodedHeader, events, entriesHashes)
 	}
 	defer s.writeMutex.Unlock()
 	if err := s.blocks.appendRecord(height, record); err != nil || s.blocks.partials[layout.GetSegmentHeights(height).First] != nil {

@@ -64,7 +64,7 @@ func (h *History) appendToArchive(height uint64, header []byte, events []protoco
 		if err := h.passFirstHeight(); err != nil {
 			return err
 		}
-		return h.archive.AppendEncoded(height, header, events, entriesHashes...)
+		return h.archive.AppendHashed(height, header, events, entriesHashes)
 	})
 }
 
