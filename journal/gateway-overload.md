@@ -53,3 +53,15 @@ These are single runs with relayers paused for 64 s.
 - With 47,000 wallets at three 2-core gateways on a busy machine, the credits were pushed within about 10 s of the relayers' return. But the wallets' confirmations had expired, so all opened a second
   connection at once. A seventh were refused and returned over the next 35 s, while the gateways were idle and the SDK's backoff could reach 32 s. The slowest that finished took 49 s, and 1,065 had not finished when the run ended.
 - When the simulated wallets were short of CPU themselves, the run collapsed within 20 s and did not recover. The validators were idle. The cause is not proven; the wallets seem to time out on their own delays.
+
+## With the event loop
+
+Two one-core gateways got 3,600 new wallets/s for 36 s, on a shared machine. Each row is one run. In all, no wallet failed, and p99 was at most 14.0 s from the end of the overload on.
+
+| Code | Served per second | p99 | Maximum | Gateway CPU |
+|---|---|---|---|---|
+| Before | 1,698 | 14.3 s | 25.9 s | 70 s |
+| The [event loop](wallet-event-loop.md) and four messages | 1,668 | 13.9 s | 14.1 s | 50 s |
+| The same, with 14,000 watches per core instead of 10,000 | 1,799 | 14.1 s | 14.7 s | 60 s |
+
+In the second row the limit of watches refused wallets while CPU time was left. Accepting and refusing connections took 8% of the last row's profile. The rate that these cores sustain without an overload was not measured.

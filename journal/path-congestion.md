@@ -81,3 +81,20 @@ The target, 80% of the capacity at p99 17 s under three times the load, is misse
 - In that state the slowest pace still overflows the queue. Ten of twelve sampled slow wallets had their waiting connection reset, about 8 s after its push was due, and were then refused like new ones.
   The kernel probably aborts a connection whose local queue keeps dropping a packet; other runs counted such aborts in `TCPAbortOnTimeout`. An admission ticket that a gateway can check before TLS would let them return.
 - A queue of 30 ms loses packets before it delays many handshakes enough.
+
+## With the four-message wallet path
+
+These are single runs on a shared machine, with 48 s of load. The link has an MTU of 1,500, 15 Mbit/s in each direction for each of three gateways, and a queue of 450 kB. No wallet failed.
+
+| Code | Offered | Credited | p99 s | p99 s from 12 s after the load |
+|---|---|---|---|---|
+| Release 0.3.0's wallet path | 800/s | 261/s | 28.4 | 12.1 |
+| Four messages | 300/s | 286/s | 14.1 | 12.1 |
+| Four messages | 500/s | 422/s | 14.3 | 12.1 |
+| Four messages | 1,100/s | 494/s | 42.0 | 12.1 |
+| The same, with a limit of 1,900 watches per gateway | 1,100/s | 331/s | 20.6 | 12.0 |
+
+On the link of the earlier runs, with its overhead per packet, 550/s gave 346/s at p99 14.3 s. There 1,200/s gave 144/s at 60.3 s, against 89/s at 26.7 s before.
+
+So at twice its capacity a link still carries its full load and recovers within a block, but the accepted wallets are late. The gateways refused nobody in the first 8 s, probably because opening a socket takes only about half of a
+wallet's outgoing bytes, and the block then released more than the link could send. A limit of watches prevents that, but leaves the link idle between blocks, so it was not made adaptive.
