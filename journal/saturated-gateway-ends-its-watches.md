@@ -10,7 +10,7 @@ outlast a lag. None of the three held.
 **Fix.** The rule is back, beside those two. It also refuses a new WebSocket, whose first watch is always accepted.
 Heartbeats come every second, which is within the promised 15 s.
 
-**Test.** `TestSaturatedGatewayRefusesNewWatchesAndKeepsOthersThroughALag`, which supplies the length of the run queue.
+**Test.** `TestSaturatedGatewayRefusesItsHeaviestClientAndKeepsOthersThroughALag`, which supplies the length of the run queue.
 
 **Cost.** A wallet that this rule refuses has already cost a TLS handshake. With 1,500 wallets/s at two one-core gateways for 36 s, on an overloaded machine,
 simultaneous runs served 17,851 wallets with the rule and 18,295 without it, at a p99 of 15 and 16 s. Two consecutive runs served 26,540 and 35,117, at 29 and 22 s, under

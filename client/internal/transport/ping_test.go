@@ -44,9 +44,9 @@ func TestIdleSocketLastsWhileItsGatewayAnswers(t *testing.T) {
 
 		for startTime := time.Now(); time.Since(startTime) < time.Hour; {
 			require.NoError(t, gateway.SetReadDeadline(time.Now().Add(maxSilence+time.Second)))
-			frame, err := ws.ReadFrame(gateway)
+			header, err := ws.ReadHeader(gateway)
 			require.NoError(t, err)
-			require.Equal(t, ws.OpPing, frame.Header.OpCode)
+			require.Equal(t, ws.OpPing, header.OpCode)
 			require.NoError(t, ws.WriteFrame(gateway, ws.NewPongFrame([]byte("payload"))))
 		}
 		require.Empty(t, readErrors)

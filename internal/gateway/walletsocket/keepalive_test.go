@@ -40,7 +40,7 @@ func connectPeer(lifetime context.Context, t *testing.T, answersPings bool) *tes
 		defer peer.isClosed.Store(true)
 		_, err := clientSide.Read(make([]byte, 1000)) // The response to the upgrade.
 		for err == nil {
-			if _, err = ws.ReadFrame(clientSide); err == nil && peer.pingCount.Add(1) > 0 && answersPings {
+			if _, err = ws.ReadHeader(clientSide); err == nil && peer.pingCount.Add(1) > 0 && answersPings {
 				_, err = clientSide.Write(ws.MustCompileFrame(ws.MaskFrame(ws.NewPongFrame(nil))))
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/gobwas/ws"
+	"github.com/gobwas/ws/wsutil"
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/internal/apiserver/eventloop"
@@ -60,9 +61,9 @@ func TestClientThatReadsLateGetsEveryFrameInOrder(t *testing.T) {
 		time.Sleep(burstInterval) // The sender itself then writes until the kernel's buffers are full.
 	}
 	for index := range frameCount {
-		frame, err := ws.ReadFrame(clientSide)
+		payload, err := wsutil.ReadServerBinary(clientSide)
 		require.NoError(t, err)
-		require.True(t, bytes.Equal(buildPayload(index), frame.Payload), index)
+		require.True(t, bytes.Equal(buildPayload(index), payload), index)
 	}
 	o.waitForQueue(0)
 }
