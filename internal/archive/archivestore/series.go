@@ -146,6 +146,12 @@ func (s *series) appendRecord(height uint64, record layout.Record) error {
 	if partial == nil {
 		partial = &partialSegment{table: layout.Table{FirstHeight: firstHeight}, size: layout.TableSize}
 	}
+	return s.writeRecord(partial, height, record)
+}
+
+// writeRecord appends record to partial. It replaces any earlier record of height.
+func (s *series) writeRecord(partial *partialSegment, height uint64, record layout.Record) error {
+	firstHeight := partial.table.FirstHeight
 	name := s.name.FormatSegmentName(height, layout.PartialSuffix)
 	extent := layout.Extent{Offset: partial.size, HeadSize: int64(len(record.Head)), BodiesSize: int64(len(record.Bodies))}
 	if err := s.files.writeAt(name, record.Head, extent.Offset); err != nil {

@@ -97,29 +97,62 @@ func (s *Store) recoverFiles() (err error) {
 }
 
 // SetFirstHeight tells the store BlockAccumulator.FirstHeight, which it remembers. From then on it stores the block hashes
-// from that height, and keeps the commits of version 4 apart from their blocks. A node calls it before it appends the first
-// block of version 4; a block that it appended earlier stays valid, but differs from other nodes' copies.
+// from that height, and keeps the commits of version 4 apart from their blocks. It converts the blocks that it already has,
+// except that a sealed segment keeps its commits: that one stays valid, but differs from other nodes' copies.
 func (s *Store) SetFirstHeight(firstHeight uint64) error {
 	if firstHeight == s.firstHeight.Load() {
 		return nil
 	}
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	for _, heights := range s.GetRanges().Intersect(eventlog.HeightRange{First: firstHeight, Last: math.MaxUint64}) {
+	defer s.heads.Clear()
+	stored := s.GetRanges().Intersect(eventlog.HeightRange{First: firstHeight, Last: math.MaxUint64})
+	// The commits are stored apart, and read from there, before any record loses its own.
+	err := s.visitHeaders(stored, func(header *lightclient.Header) error {
+		_, err := s.splitHeader(firstHeight, header)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	s.firstHeight.Store(firstHeight)
+	if err := s.syncFiles(); err != nil {
+		return err
+	}
+	return cmp.Or(s.visitHeaders(stored, s.removeInlineVotes), s.syncFiles())
+}
+
+// visitHeaders skips damaged blocks, which their repair stores in the current form.
+func (s *Store) visitHeaders(ranges eventlog.Ranges, visit func(*lightclient.Header) error) error {
+	for _, heights := range ranges {
 		for height := heights.First; height <= heights.Last; height++ {
 			header, err := s.GetHeader(height)
-			if errors.Is(err, ErrDamaged) {
-				continue // Its repair stores the hash.
-			} else if err != nil {
-				return err
+			if err == nil {
+				err = visit(header)
 			}
-			if _, err := s.splitHeader(firstHeight, header); err != nil {
+			if err != nil && !errors.Is(err, ErrDamaged) {
 				return err
 			}
 		}
 	}
-	s.firstHeight.Store(firstHeight)
-	return s.syncFiles()
+	return nil
+}
+
+func (s *Store) removeInlineVotes(header *lightclient.Header) error {
+	height := header.Height()
+	partial := s.blocks.partials[layout.GetSegmentHeights(height).First]
+	if partial == nil || !header.HasVotes() || height <= getLastInlineHeight(s.firstHeight.Load()) {
+		return nil
+	}
+	events, err := s.ReadEvents(height)
+	if err != nil {
+		return err
+	}
+	record, err := layout.EncodeRecord(height, header.RemoveVotes().Encode(), events, nil)
+	if err != nil {
+		return err
+	}
+	return s.blocks.writeRecord(partial, height, record)
 }
 
 // getLastInlineHeight returns the highest height whose block has its commit in its own record.

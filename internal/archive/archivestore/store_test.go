@@ -92,6 +92,13 @@ func TestSealedSegmentDependsOnNeitherOrderNorVotes(t *testing.T) {
 	require.Equal(t, blocks[6].Header.Encode(), header)
 }
 
+func TestNodeThatLearnsOfTheAccumulatorLateSealsTheSameSegment(t *testing.T) {
+	store, err := archivestore.Open(vfs.NewMem(), "archive", chain.Identity)
+	require.NoError(t, err)
+	require.NoError(t, appendBlocks(t, store, blocks[:70]).SetFirstHeight(1))
+	requireComplete(t, appendBlocks(t, store, blocks[70:]), appendBlocks(t, openStore(t, vfs.NewMem()), blocks))
+}
+
 // listAppendOrders returns the blocks in order, which seals by a rename, and with a late one, which seals by a copy.
 func listAppendOrders() map[string][]*archive.Block {
 	const last = layout.SegmentBlocks - 1
