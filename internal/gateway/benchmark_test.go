@@ -23,15 +23,15 @@ import (
 )
 
 var (
-	historyTransfers = flag.Uint64("transfers", 1_000_000, "transfers in the history, at 600 B of disk per gateway")
+	historyTransfers = flag.Uint64("transfers", 1_000_000, "transfers in the history, at 650 B of disk per gateway")
 	historyDirectory = flag.String("directory", "", "empty data directory of the measured or served gateway")
 	historyAddress   = flag.String("listen", "", "address at which BenchmarkHistory only serves the history, until it is killed")
 	followExecutable = flag.String("executable", "", "the proofrelay program that BenchmarkFollow measures")
 	historyUpstream  = flag.String("upstream", "", "URL of a process with -listen and the same -transfers")
 )
 
-// BenchmarkHistory copies a history from one gateway to a new one, and at once queries the new one over HTTP,
-// while its compactions still run. Run it with -benchtime 1x. -listen and -upstream put them on two machines.
+// BenchmarkHistory copies a history from one gateway's segments to a new one, rebuilds that one's index, and at once queries it
+// over HTTP, while its compactions still run. Run it with -benchtime 1x. -listen and -upstream put them on two machines.
 func BenchmarkHistory(b *testing.B) {
 	shape := syntheticShape{batchesPerBlock: 6, packetsPerBatch: 1000}
 	transfersPerBlock := uint64(shape.batchesPerBlock * shape.packetsPerBatch)
@@ -54,13 +54,25 @@ func BenchmarkHistory(b *testing.B) {
 	// The validators keep only the tip, so that every other block comes from the original gateway.
 	network.setHeights(lastHeight, lastHeight)
 
+	file := *network.file
+	file.Gateways = []string{original.url}
+	options := Options{Network: &file, Directory: directory}
 	var copied *testGateway
 	for b.Loop() {
 		require.Nil(b, copied, "expected -benchtime 1x")
-		copied = startGateway(b, Options{Network: network.file, Directory: directory, Upstreams: []string{original.url}})
+		copied = startGateway(b, options)
 		copied.waitForCoverage(b.Context(), b, isComplete)
 	}
-	b.ReportMetric(float64(transferCount)/b.Elapsed().Seconds(), "transfers/s")
+	b.ReportMetric(float64(transferCount)/b.Elapsed().Seconds(), "copied-transfers/s")
+
+	copied.stop()
+	for _, ledger := range file.Ledgers {
+		require.NoError(b, os.RemoveAll(filepath.Join(directory, ledger.ID, "index")))
+	}
+	rebuildStart := time.Now()
+	copied = startGateway(b, options)
+	copied.waitForCoverage(b.Context(), b, isComplete)
+	b.ReportMetric(float64(transferCount)/time.Since(rebuildStart).Seconds(), "indexed-transfers/s")
 
 	var lookups, pages []time.Duration
 	for range 2000 {
@@ -86,6 +98,8 @@ func BenchmarkHistory(b *testing.B) {
 		b.ReportMetric(durations[len(durations)/2].Seconds()*1000, query+"-p50-ms")
 		b.ReportMetric(durations[len(durations)*99/100].Seconds()*1000, query+"-p99-ms")
 	}
+	archiveBytes := sumFileSizes(filepath.Join(directory, "kestrel", "archive")) + sumFileSizes(filepath.Join(directory, "osprey", "archive"))
+	b.ReportMetric(float64(archiveBytes)/float64(transferCount), "archive-B/transfer")
 	b.ReportMetric(float64(sumFileSizes(directory))/float64(transferCount), "disk-B/transfer")
 }
 
