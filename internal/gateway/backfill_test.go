@@ -260,3 +260,27 @@ func TestBackfillCopiesEveryRangeOfAFragmentedUpstream(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, copied.Msg.GetLedgers()[0].GetRanges(), lastHeight/2)
 }
+
+func TestFalseClaimOfAnArchiveHidesNoOlderSegment(t *testing.T) {
+	t.Parallel()
+	ctx := newTestContext(t)
+	const tipHeight = 100_000_000
+	network := startFakeNetwork(t, smallBlocks, 40)
+	honest := startGateway(t, Options{Network: network.file})
+	honest.waitForCoverage(ctx, t, hasAllHistory)
+	network.setHeights(tipHeight, tipHeight)
+	liarURL := startInterceptingProxy(t, honest.url, func(writer http.ResponseWriter, request *http.Request) bool {
+		if !strings.HasSuffix(request.URL.Path, layout.ManifestName) {
+			http.NotFound(writer, request)
+			return true
+		}
+		serveManifest(writer, request, &layout.Manifest{
+			FormatVersion: layout.FormatVersion, NetworkID: network.file.NetworkID, LedgerID: strings.Split(request.URL.Path, "/")[1],
+			Blocks: layout.Heights{{First: 1, Last: tipHeight}},
+		})
+		return true
+	})
+	file := *network.file
+	file.Gateways = []string{liarURL, honest.url}
+	startGateway(t, Options{Network: &file}).waitForCoverage(ctx, t, hasKestrelHeights(1, 40))
+}

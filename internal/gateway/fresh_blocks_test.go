@@ -25,9 +25,9 @@ func TestCreditOfALargeBlockDoesNotWaitForItsBodies(t *testing.T) {
 	})
 	requireNextState(t, stream, "UNKNOWN")
 	network.setHeights(1, 3)
-	for stream.Receive() && stream.Msg().GetState() != proofrelayv1.TransactionState_TRANSACTION_STATE_CREDITED {
+	for stream.Msg().GetState() != proofrelayv1.TransactionState_TRANSACTION_STATE_CREDITED {
+		require.True(t, stream.Receive(), "the stream ended")
 	}
-	require.NoError(t, stream.Err())
 	require.Equal(t, lightclient.OutcomeCredited, verifyTransferProof(t, network.file, stream.Msg().GetProof()).Outcome)
 	g.waitForCoverage(ctx, t, isCurrentWith(eventlog.HeightRange{First: 1, Last: 1}))
 

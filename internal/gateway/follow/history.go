@@ -199,18 +199,23 @@ func (f *Follower) runPass(ctx context.Context) error {
 
 // copySegments copies the missing heights up to lastHeight that an archive claims to have.
 func (f *Follower) copySegments(ctx context.Context, archives *upstream.Archives, anchor *archive.Anchor, lastHeight uint64) error {
-	for ctx.Err() == nil {
+	usualBlockCount := uint64(windowBlocks)
+	if f.Retention > 0 {
+		usualBlockCount = layout.SegmentBlocks
+	}
+	for blockCount := usualBlockCount; ctx.Err() == nil; {
 		claimed := f.listMissingHeights().Overlap(archives.Claimed).Intersect(eventlog.HeightRange{Last: lastHeight})
 		if len(claimed) == 0 {
 			return nil
 		}
-		window := claimed[len(claimed)-1]
-		blockCount := uint64(windowBlocks)
-		if f.Retention > 0 {
-			blockCount = layout.SegmentBlocks
-		}
-		window.First = max(window.First, layout.GetSegmentHeights(max(window.Last, blockCount)-blockCount+1).First)
+		window := eventlog.HeightRange{Last: claimed[len(claimed)-1].Last}
+		window.First = max(claimed[0].First, layout.GetSegmentHeights(max(window.Last, blockCount)-blockCount+1).First)
+		storedCount := f.Index.Archive.GetSignedRanges().Intersect(window).Count()
 		err := f.Index.Archive.Fill(ctx, archives.Reader, anchor, window)
+		// The window doubles while nothing is served, so a long false claim does not delay the true ones below it.
+		if blockCount *= 2; f.Index.Archive.GetSignedRanges().Intersect(window).Count() > storedCount {
+			blockCount = usualBlockCount
+		}
 		if errors.Is(err, archive.ErrUnavailable) {
 			f.logDownloadFailure(window.First, err)
 		} else if err != nil && ctx.Err() == nil {
@@ -250,7 +255,10 @@ func (f *Follower) copyOldBlocks(
 // explainSettlements stores the batches of settlements from before protocol version 4 whose saving blocks are lost or
 // expired. Such a settlement names no account or amount.
 func (f *Follower) explainSettlements(ctx context.Context, archives *upstream.Archives, anchor *archive.Anchor) error {
-	for _, settled := range f.Index.ListUnexplainedSettlements() {
+	settlements := f.Index.ListUnexplainedSettlements()
+	tried := make(map[*protocol.BatchSettled]bool)
+	for _, settled := range settlements {
+		tried[settled] = true
 		sent, err := f.Index.FindDeliveredBatch(&settled.Batch)
 		if err != nil {
 			return err
@@ -265,7 +273,22 @@ func (f *Follower) explainSettlements(ctx context.Context, archives *upstream.Ar
 			return err
 		}
 	}
+	if archives.HasEveryUpstream {
+		f.triedSettlements.Store(&tried)
+	}
 	return nil
+}
+
+// ListPendingBatchHeights returns the heights that sent the unexplained settlements' batches, except those that a pass
+// has requested from every upstream.
+func (f *Follower) ListPendingBatchHeights() (heights eventlog.Ranges) {
+	tried := f.triedSettlements.Load()
+	for _, settled := range f.Index.ListUnexplainedSettlements() {
+		if height := settled.Batch.SourceHeight; tried == nil || !(*tried)[settled] {
+			heights = heights.Union(eventlog.HeightRange{First: height, Last: height})
+		}
+	}
+	return heights
 }
 
 // downloadSentBatch returns nil if no archive serves batch.

@@ -33,7 +33,8 @@ func (x *Index) FindSentBatch(height uint64, id protocol.BatchID) (*protocol.Bat
 	return sent, err
 }
 
-// ListUnexplainedSettlements returns the settlements that some statement cannot span without AddCopiedBatch.
+// ListUnexplainedSettlements returns the settlements that some statement cannot span without AddCopiedBatch. A settlement
+// has the same pointer in every call.
 func (x *Index) ListUnexplainedSettlements() (events []*protocol.BatchSettled) {
 	for _, entry := range x.coverage.Load().unresolved {
 		if !entry.hasChanges && statement.NeedsSentBatch(entry.Event, true) {

@@ -52,7 +52,16 @@ func checkHeight(latestHeight, height uint64) error {
 // CheckCopied gives a retryable error if some of heights are pending. After nil, a height that the index lacks has expired
 // by this gateway's retention, or is in a gap from before protocol version 4.
 func (l *Ledger) CheckCopied(heights eventlog.HeightRange) error {
-	if pending := l.Follower.ListPendingHeights().Intersect(heights); len(pending) > 0 {
+	return l.describePending(l.Follower.ListPendingHeights().Intersect(heights))
+}
+
+// CheckBatchesCopied is CheckCopied for a read that also needs the settled batches that heights sent.
+func (l *Ledger) CheckBatchesCopied(heights eventlog.HeightRange) error {
+	return l.describePending(l.Follower.ListPendingHeights().Merge(l.Follower.ListPendingBatchHeights()).Intersect(heights))
+}
+
+func (l *Ledger) describePending(pending eventlog.Ranges) error {
+	if len(pending) > 0 {
 		return connect.NewError(connect.CodeUnavailable, fmt.Errorf("the gateway is still copying heights %s of ledger %s", pending, l.ID()))
 	}
 	return nil

@@ -26,7 +26,7 @@ func (s *Ledger) GetSentBatch(
 	}
 	height := query.GetSourceHeight()
 	// The copy is checked first, since it may finish during the read.
-	errPending := s.ledger.CheckCopied(eventlog.HeightRange{First: height, Last: height})
+	errPending := s.ledger.CheckBatchesCopied(eventlog.HeightRange{First: height, Last: height})
 	sent, err := s.ledger.Index.FindSentBatch(height, protocol.BatchID{StreamID: query.GetStreamId(), BatchIndex: query.GetBatchIndex()})
 	if errors.Is(err, eventlog.ErrPruned) {
 		err = cmp.Or(errPending, err)

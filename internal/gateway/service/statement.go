@@ -64,8 +64,12 @@ func (g *Gateway) GetStatement(
 	if err := admitStatement(ctx, query.Limit, message.GetIncludeProofs()); err != nil {
 		return nil, err
 	}
+	// Writing the tail can reveal settlements whose batches are still to be copied.
+	if err := ledger.Index.WriteTail(); err != nil {
+		return nil, err
+	}
 	// The copy is checked first, since it may finish during the read.
-	errPending := ledger.CheckCopied(eventlog.HeightRange{Last: cmp.Or(query.Heights.Last, math.MaxUint64)})
+	errPending := ledger.CheckBatchesCopied(eventlog.HeightRange{Last: cmp.Or(query.Heights.Last, math.MaxUint64)})
 	page, err := ledger.Index.ReadStatement(query)
 	lacksSavingBlock := func(row index.Row) bool { return row.Kind == statement.KindRefund && row.TransactionID.IsZero() }
 	if errors.Is(err, eventlog.ErrPruned) || (err == nil && slices.ContainsFunc(page.Rows, lacksSavingBlock)) {

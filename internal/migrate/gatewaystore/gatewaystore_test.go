@@ -65,7 +65,7 @@ func TestDatabaseStaysIfItsExportDoesNotVerify(t *testing.T) {
 	directory, networkID, destination := unpackStore(t, "version3.tar.gz")
 	old, err := Open(vfs.Default, directory, networkID, logger)
 	require.NoError(t, err)
-	defer old.Close()
+	defer func() { require.NoError(t, old.Close()) }()
 	// The archive keeps the first block that it gets for a height.
 	secondBlock, err := old.disk.Get(tableDirectory.EncodeKey(2))
 	require.NoError(t, err)
