@@ -1,5 +1,7 @@
 # Only the Go SDK's block reads told a failed upstream from pruning
 
+**Superseded** by [A gateway is an archive](gateway-is-an-archive.md), which removed this mechanism.
+
 **Found by** a developer (a model), by reading [the earlier fix](gateway-reports-uncopied-blocks-as-pruned.md). Tests on a devnet reproduced it.
 
 **Symptom.** A gateway lacked blocks that only a failed upstream had. TypeScript's `followDeposits` ended instead of waiting for them. It skipped none.

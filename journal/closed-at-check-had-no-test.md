@@ -1,5 +1,7 @@
 # No test covered the gateway's check of `ClosedAt`
 
+**Superseded** by [A gateway is an archive](gateway-is-an-archive.md), which removed this mechanism.
+
 **Found by** an independent tester (a model).
 
 **Symptom.** No test failed if `proveChannelOpen` ignored `ClosedAt`. A gateway could then call a [pinned](pinned-transfer-has-no-state.md)

@@ -1,5 +1,7 @@
 # Differing copies of an unsettled batch stalled a gateway's backfill
 
+**Superseded** by [A gateway is an archive](gateway-is-an-archive.md), which removed this mechanism.
+
 - **Found by:** an independent tester (a model).
 - **Symptom:** `proofrelay_gateway_backfill_blocks` stayed at 1 with two healthy upstreams. One had copied a batch before its partial settlement, and one after it.
 - **Cause:** Without a settlement, `GetSentBatch` needed a quorum of equal bytes. A gateway never updates its copy, so the two never agreed.

@@ -1,5 +1,7 @@
 # A gateway's copy counted as complete without its upstream's refunded batches
 
+**Superseded** by [A gateway is an archive](gateway-is-an-archive.md), which removed this mechanism.
+
 **Found by** an independent tester (a model).
 
 **Symptom.** The old gateway had block 1, a later gap, and the only copy of a refunded batch from that gap. Its replacement reported

@@ -1,5 +1,7 @@
 # A gateway's copy counted as complete without the unsettled batches of missing blocks
 
+**Superseded** by [A gateway is an archive](gateway-is-an-archive.md), which removed this mechanism.
+
 **Found by** an independent tester (a model), by reading.
 
 **Symptom.** `proofrelay_gateway_backfill_blocks` was 0 while that copy failed. If the old gateway was retired then, a batch that was refunded

@@ -1,5 +1,7 @@
 # A gateway with a truncated or corrupt table did not name the repair
 
+**Superseded** by [A gateway is an archive](gateway-is-an-archive.md), which removed this mechanism.
+
 **Found by** an independent tester (a model).
 
 **Symptom.** It exited with only Pebble's error.

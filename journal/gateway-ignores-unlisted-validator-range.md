@@ -1,5 +1,7 @@
 # A gateway called blocks pruned if their validator was slow to list them
 
+**Superseded** by [A gateway is an archive](gateway-is-an-archive.md), which removed this mechanism.
+
 **Found by** a developer (a model), by reading. A test with a gateway and fake validators reproduced it.
 
 **Symptom.** One validator had heights 1 to 10, then a gap, and did not answer `GetStatus` within 1 s. A new gateway reported those heights as pruned until its next

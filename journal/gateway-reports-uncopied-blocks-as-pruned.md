@@ -1,5 +1,7 @@
 # Blocks that a gateway had not copied yet were recorded as pruned
 
+**Superseded** by [A gateway is an archive](gateway-is-an-archive.md), which removed this mechanism.
+
 **Found by** an independent tester (a model), as a lead. It reproduced on the real programs.
 
 **Symptom.** A new gateway started while the only validator with old blocks was down. A new exchange database that listed only this gateway never credited

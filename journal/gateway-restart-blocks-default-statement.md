@@ -1,5 +1,7 @@
 # After a gateway's restart, one failed validator stops statements without a start
 
+**Superseded** by [A gateway is an archive](gateway-is-an-archive.md), which removed this mechanism.
+
 **Found by** an independent tester (a model). A regression of [the header for failed upstreams](gateway-reports-uncopied-blocks-as-pruned.md).
 
 **Symptom.** A gateway had started after the validators had pruned. One of four failed, and the gateway restarted. `statement ADDRESS` then printed no

@@ -1,5 +1,7 @@
 # One lost upstream of three stopped a gateway's default statements
 
+**Superseded** by [A gateway is an archive](gateway-is-an-archive.md), which removed this mechanism.
+
 **Found by** an independent tester (a model).
 
 **Symptom.** After a restart on a pruned network, `statement` exited with code 4, and `deposits` hung.

@@ -1,5 +1,7 @@
 # A transfer in flight beyond a gateway's retention had no state, or a final error
 
+**Superseded** by [A gateway is an archive](gateway-is-an-archive.md), which removed this mechanism.
+
 **Found by** the developer (a model) of [the fix for unordered transfers](rest-calls-pinned-transfer-unknown.md).
 
 **Symptom.** An ordered transfer, and one that was declined in a pruned block, gave 503 until they were settled. A watch of either ended

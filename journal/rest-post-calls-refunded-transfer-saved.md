@@ -1,5 +1,7 @@
 # `POST /v1/transactions` called a refunded or credited transfer `saved`
 
+**Superseded** by [A gateway is an archive](gateway-is-an-archive.md), which removed this mechanism.
+
 **Found by** an independent tester (a model).
 
 **Symptom.** A gateway had indexed a transfer, but lacked the block of its outcome. Posting the bytes again gave `saved`, while `GET`

@@ -1,5 +1,7 @@
 # With a retention period, refund rows lack their proofs
 
+**Superseded** by [A gateway is an archive](gateway-is-an-archive.md), which removed this mechanism.
+
 **Found by** an independent tester (a model), by reading.
 
 **Symptom.** A statement with `include_proofs` listed a refund with its transaction ID and no proof.
