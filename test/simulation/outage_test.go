@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/proofrelay/proofrelay/client"
 )
 
 const (
@@ -21,11 +23,11 @@ const (
 	outageWalletCount = 40
 )
 
-var outageDuration = flag.Duration("outage-duration", 0, "virtual duration of the halt in TestLongOutage")
+var outageDuration = flag.Duration("outage-duration", client.DefaultTimeout+time.Minute, "virtual duration of the halt in TestLongOutage")
 
 func TestLongOutage(t *testing.T) {
-	if testing.Short() || *outageDuration == 0 {
-		t.Skip("needs -outage-duration, and compiles the standard library")
+	if testing.Short() {
+		t.Skip("compiles the standard library")
 	}
 	t.Parallel()
 	checkSeed(t, getSimulationExecutable(t), 1, outageVariable+"="+outageDuration.String())

@@ -26,6 +26,8 @@ const (
 	maxRequestsPerSetChange = 4
 	// A fault may add maxFailoverRequestCount, and one request per retryInterval of the wait.
 	maxFailoverRequestCount = 10
+	// explainedRequestInterval replaces retryInterval in a long halt, which working gateways explain to their wallets.
+	explainedRequestInterval = 10 * time.Minute
 	// In an outage, signing and reading a balance ask every endpoint this often, and then once per retryInterval.
 	initialQueryRoundCount = 4
 )
@@ -140,7 +142,11 @@ func (c *cluster) checkRequestCount(s *session) {
 	maxRequestCount += c.plan.countOutageRequests(s.startOffset, s.transfers[0].signingOffset) +
 		c.plan.countOutageRequests(s.outcomeOffset, s.endOffset)
 	if c.plan.hasFault(s.startOffset, s.endOffset, nil) {
-		maxRequestCount += maxFailoverRequestCount + int((s.endOffset-s.submitOffset)/retryInterval)
+		requestInterval := retryInterval
+		if c.plan.extraDuration > 0 && s.kind == gatewayWallet {
+			requestInterval = explainedRequestInterval
+		}
+		maxRequestCount += maxFailoverRequestCount + int((s.endOffset-s.submitOffset)/requestInterval)
 		maxConnectionCount = maxRequestCount
 	}
 	if s.requestCount > maxRequestCount || s.dialCount > maxConnectionCount {
