@@ -57,6 +57,8 @@ type Ledger struct {
 	hashLinks        hashLinkCache
 
 	tipCache tipCache
+	// getListedParameters returns those of the network file, which the caller must not modify.
+	getListedParameters func() *protocol.LedgerParameters
 	// latestClientUpdate caches findLatestClientUpdate.
 	latestClientUpdate atomic.Pointer[Milestone]
 	// watchedGateway is where the latest wait ended, until GetBalances has used its connection.
@@ -114,6 +116,7 @@ func (c *Client) newLedger(network *Network, config LedgerConfig) *Ledger {
 
 		confirmationSlot: make(chan struct{}, 1),
 	}
+	ledger.getListedParameters = sync.OnceValue(ledger.config.buildParameters)
 	ledger.roster = trust.Roster{
 		ValidatorCount: len(config.Endpoints), OperatorCount: len(network.Gateways), HasSingleMember: len(config.Validators) == 1,
 	}

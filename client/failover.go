@@ -65,4 +65,4 @@ func queryInTurn[T any](
 }
 
 // rotateEndpoint makes later requests start with another endpoint. Repeated calls reach each one in turn.
-func (l *Ledger) rotateEndpoint() { l.pool.Demote(l.pool.ListInOrder(nil)[0]) }
+func (l *Ledger) rotateEndpoint() { l.pool.Demote(l.pool.GetFirst()) }

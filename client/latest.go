@@ -1,10 +1,9 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"math"
+	"sync"
 	"time"
 
 	"github.com/proofrelay/proofrelay/internal/bootclock"
@@ -102,27 +101,23 @@ func queryHighest[T any](
 // queryLatestAfterWait is queryLatest, but first asks only the gateway at which a wait has just ended. All wallets of
 // one block read their balances at once, and an overloaded gateway would refuse their new connections. So a late
 // answer starts the quorum query, but still counts.
-func queryLatestAfterWait[T any](ctx context.Context, l *Ledger, send request[latestAnswer[T]]) (_ latestAnswer[T], err error) {
+func queryLatestAfterWait[T any](ctx context.Context, l *Ledger, send request[latestAnswer[T]]) (latestAnswer[T], error) {
 	watched := l.watchedGateway.Swap(nil)
 	if watched == nil {
 		return queryLatest(ctx, l, send)
 	}
-	runQuery := func(ctx context.Context, asksQuorum bool) (latestAnswer[T], error) {
-		if asksQuorum {
-			return queryLatest(ctx, l, send)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	queryQuorumOnce := sync.OnceValues(func() (latestAnswer[T], error) { return queryLatest(ctx, l, send) })
+	defer time.AfterFunc(fullGracePeriod, func() {
+		if _, err := queryQuorumOnce(); err == nil {
+			cancel()
 		}
-		return queryDueBlock(ctx, l, watched, send)
+	}).Stop()
+	if answer, err := queryDueBlock(ctx, l, watched, send); err == nil {
+		return answer, nil
 	}
-	timing := endpoints.Timing{HedgeDelay: fullGracePeriod, Timeout: math.MaxInt64}
-	for answer := range endpoints.Ask(ctx, []bool{false, true}, timing, runQuery) {
-		if answer.Err == nil {
-			return answer.Value, nil
-		}
-		if askedQuorum := answer.Endpoint; askedQuorum {
-			err = answer.Err
-		}
-	}
-	return latestAnswer[T]{}, cmp.Or(ctx.Err(), err)
+	return queryQuorumOnce()
 }
 
 // queryDueBlock returns the answer of gateway if its block is of the latest slot whose block is due. That needs no

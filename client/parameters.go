@@ -201,7 +201,7 @@ func (l *Ledger) querySigningTip(ctx context.Context, purpose tipPurpose) (tip s
 	cutoff := getCallStart(ctx).Add(-l.getMaxTipAge())
 	requestProof := l.newSigningTipRequest(cutoff)
 	requestClaim := l.newClaimRequest(cutoff)
-	prover := l.pool.ListInOrder(nil)[0]
+	prover := l.pool.GetFirst()
 	var halt atomic.Pointer[haltedError]
 	send := func(ctx context.Context, endpoint *Endpoint) (signingTip, error) {
 		if purpose == forSigning && endpoint.IsGateway() {

@@ -239,5 +239,5 @@ func (l *Ledger) findKnownDenom(name string) *protocol.DenomParameters {
 	if proven := l.tipCache.provenParameters.Load(); proven != nil {
 		return proven.FindDenom(name)
 	}
-	return l.config.buildParameters().FindDenom(name)
+	return l.getListedParameters().FindDenom(name)
 }

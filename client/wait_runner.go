@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/proofrelay/proofrelay/internal/parallel"
 	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/internal/waitrule"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -58,7 +59,7 @@ type waitRunner struct {
 func (w *waiter) runWatches(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	r := &waitRunner{waiter: w, ctx: ctx, reports: make(chan taskReport, 1), lastEndpoint: w.ledger.pool.ListInOrder(nil)[0]}
+	r := &waitRunner{waiter: w, ctx: ctx, reports: make(chan taskReport, 1), lastEndpoint: w.ledger.pool.GetFirst()}
 	r.config = w.buildRuleConfig(ctx, r.lastEndpoint)
 	initial := w.status.Load()
 	r.rule = waitrule.NewWait(r.config, time.Now(), w.getStage(initial), w.getStageTime(initial))
@@ -195,7 +196,10 @@ func (r *waitRunner) applyEvent(event waitrule.Event) waitrule.Actions {
 func (r *waitRunner) startTask(endpoint *Endpoint, run func(*waitTask) taskReport) *waitTask {
 	task := &waitTask{runner: r, endpoint: endpoint}
 	task.ctx, task.cancel = context.WithCancel(r.ctx)
-	go func() { task.sendReport(run(task)) }()
+	go func() {
+		parallel.GrowStack()
+		task.sendReport(run(task))
+	}()
 	return task
 }
 

@@ -10,6 +10,6 @@ before the genesis, a Go wait never left a silent endpoint.
 **Fix.** The estimate uses the time of the source's tip if that is later. A Go deadline is at most one block interval away, as in TypeScript.
 
 **Tests.** `TestTimeoutInAnOutageIgnoresAClockThatIsBehind`, its counterpart in `outage.test.ts`, and
-`TestClockBeforeTheGenesisReplacesASilentWatch`.
+`TestClockBeforeTheGenesisStillProbes`.
 
 **Cost.** If the source's blocks are dated in the future, a timeout that is signed in such an outage is longer by as much.

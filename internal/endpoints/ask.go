@@ -13,6 +13,8 @@ import (
 	"context"
 	"iter"
 	"time"
+
+	"github.com/proofrelay/proofrelay/internal/parallel"
 )
 
 // SendFunc performs one attempt and verifies its answer. Attempts may overlap, and one may still be
@@ -42,6 +44,7 @@ func Ask[E, T any](ctx context.Context, order []E, timing Timing, send SendFunc[
 			for range min(count, len(order)-startedCount) {
 				response := Response[E, T]{Endpoint: order[startedCount], index: startedCount, isHedge: isHedge}
 				go func() {
+					parallel.GrowStack()
 					response.Value, response.Err = runAttempt(ctx, response.Endpoint, timing, send)
 					responses <- response
 				}()

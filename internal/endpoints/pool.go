@@ -44,7 +44,9 @@ type Pool[E comparable] struct {
 }
 
 type member[E comparable] struct {
-	endpoint   E
+	endpoint E
+	// group is the result of Options.GetGroup, or nil.
+	group      any
 	suspension time.Duration
 	// suspendedUntil is zero if the endpoint was never suspended, or has answered a probe since.
 	suspendedUntil time.Time
@@ -56,6 +58,9 @@ func NewPool[E comparable](all []E, options Options[E]) *Pool[E] {
 	pool := &Pool[E]{options: options, members: make([]*member[E], len(all))}
 	for index, endpoint := range all {
 		pool.members[index] = &member[E]{endpoint: endpoint}
+		if options.GetGroup != nil {
+			pool.members[index].group = options.GetGroup(endpoint)
+		}
 	}
 	pool.Shuffle()
 	return pool
@@ -70,40 +75,59 @@ func (p *Pool[E]) ListInOrder(preferred E) []E {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	now := time.Now()
-	const preferredRank, regularRank, fallbackRank, suspensionPenalty = 0, 1, 2, 3
-	var ranks [2 * suspensionPenalty][]E
-	for _, member := range p.members {
-		rank := regularRank
-		if member.endpoint == preferred {
-			rank = preferredRank
-		} else if p.options.IsFallback != nil && p.options.IsFallback(member.endpoint) {
-			rank = fallbackRank
-		}
-		if p.isSuspendedAt(member, now) {
-			rank += suspensionPenalty
-		}
-		ranks[rank] = append(ranks[rank], member.endpoint)
+	ranks := append(make([]int, 0, 64), make([]int, len(p.members))...)
+	for index, member := range p.members {
+		ranks[index] = p.computeRank(member, preferred, now)
 	}
-	order := slices.Concat(ranks[:]...)
-	if p.options.GetGroup != nil {
-		p.deferRepeatedGroups(order[:len(ranks[preferredRank])+len(ranks[regularRank])+len(ranks[fallbackRank])])
+	order := make([]E, 0, len(p.members))
+	// Among the endpoints that are not suspended, the first of each group precedes all others.
+	seenGroups := make([]any, 0, 64)
+	for rank := range suspensionPenalty {
+		for index, member := range p.members {
+			if ranks[index] == rank && (member.group == nil || !slices.Contains(seenGroups, member.group)) {
+				seenGroups = append(seenGroups, member.group)
+				order = append(order, member.endpoint)
+				ranks[index] = -1
+			}
+		}
+	}
+	for rank := range 2 * suspensionPenalty {
+		for index, member := range p.members {
+			if ranks[index] == rank {
+				order = append(order, member.endpoint)
+			}
+		}
 	}
 	return order
 }
 
-// deferRepeatedGroups moves the first endpoint of each group to the start of order, and otherwise keeps it.
-func (p *Pool[E]) deferRepeatedGroups(order []E) {
-	seenGroups := make(map[any]bool)
-	var repeated []E
-	for _, endpoint := range order {
-		if group := p.options.GetGroup(endpoint); seenGroups[group] {
-			repeated = append(repeated, endpoint)
-		} else {
-			order[len(seenGroups)] = endpoint
-			seenGroups[group] = true
-		}
+// The ranks of ListInOrder.
+const preferredRank, regularRank, fallbackRank, suspensionPenalty = 0, 1, 2, 3
+
+func (p *Pool[E]) computeRank(member *member[E], preferred E, now time.Time) int {
+	rank := regularRank
+	if member.endpoint == preferred {
+		rank = preferredRank
+	} else if p.options.IsFallback != nil && p.options.IsFallback(member.endpoint) {
+		rank = fallbackRank
 	}
-	copy(order[len(seenGroups):], repeated)
+	if p.isSuspendedAt(member, now) {
+		rank += suspensionPenalty
+	}
+	return rank
+}
+
+// GetFirst returns the first endpoint of a stable order.
+func (p *Pool[E]) GetFirst() E {
+	var noPreference E
+	p.mutex.Lock()
+	first := p.members[0]
+	isRegular := p.computeRank(first, noPreference, time.Now()) == regularRank
+	p.mutex.Unlock()
+	if isRegular {
+		return first.endpoint
+	}
+	return p.ListInOrder(noPreference)[0]
 }
 
 // Shuffle draws a new order.
@@ -140,7 +164,7 @@ func (p *Pool[E]) DemoteGroup(endpoint E) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, member := range slices.Clone(p.members) {
-		if p.options.GetGroup(member.endpoint) == p.options.GetGroup(endpoint) {
+		if member.group == p.options.GetGroup(endpoint) {
 			p.moveToEnd(member.endpoint)
 		}
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/bench/dialer"
 	"github.com/proofrelay/proofrelay/internal/bench/subprocess"
 	"github.com/proofrelay/proofrelay/internal/bench/tracker"
+	"github.com/proofrelay/proofrelay/internal/parallel"
 	"github.com/proofrelay/proofrelay/internal/poll"
 )
 
@@ -79,6 +80,7 @@ func RunWorker(ctx context.Context, input io.Reader, output io.WriteCloser) erro
 			w.setStartTime(ctx, message.StartTime)
 		case message.Job != nil:
 			go func() {
+				parallel.GrowStack()
 				w.stream.Queue(response{WalletID: message.Job.WalletID, Result: new(w.runJob(ctx, message.Job))})
 			}()
 		default:
