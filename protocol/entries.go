@@ -1,5 +1,12 @@
 package protocol
 
+import (
+	"slices"
+	"sync"
+
+	"github.com/proofrelay/proofrelay/internal/batchhash"
+)
+
 // Trailer.EventsRoot proves that a list of events is complete, at the cost of all their hashes and of
 // whole bodies. Trailer.EntriesRoot is a second tree over the same events that proves one payment:
 //
@@ -68,14 +75,24 @@ type LeafTree struct {
 	tree    MerkleTree
 }
 
+// leafPool holds the working memory of buildLeafTree, which cannot know the size of the leaves in advance.
+var leafPool = sync.Pool{New: func() any { return new(LeafTree) }}
+
 func buildLeafTree(scanLeaves func(visit func(leaf []byte))) *LeafTree {
-	built := &LeafTree{offsets: []uint32{0}}
-	var leafHashes []Hash
+	scratch := leafPool.Get().(*LeafTree)
+	defer leafPool.Put(scratch)
+	scratch.encoded, scratch.offsets = scratch.encoded[:0], append(scratch.offsets[:0], 0)
 	scanLeaves(func(leaf []byte) {
-		built.encoded = append(built.encoded, leaf...)
-		built.offsets = append(built.offsets, uint32(len(built.encoded)))
-		leafHashes = append(leafHashes, HashLeaf(leaf))
+		scratch.encoded = append(scratch.encoded, leaf...)
+		scratch.offsets = append(scratch.offsets, uint32(len(scratch.encoded)))
 	})
+	built := &LeafTree{encoded: slices.Clone(scratch.encoded), offsets: slices.Clone(scratch.offsets)}
+	leafHashes := make([]Hash, built.Len())
+	batch := batchhash.SHA256.StartBatch()
+	for index := range leafHashes {
+		batch.AddMessage(leafHashes[index][:], []byte{0}, built.encoded[built.offsets[index]:built.offsets[index+1]])
+	}
+	batch.Finish()
 	built.tree = NewMerkleTree(leafHashes)
 	return built
 }

@@ -60,15 +60,20 @@ func ComputeLeavesRoot(scanLeaves func(visit func(leaf []byte))) Hash {
 	batch.Flush()
 	// The last node of a level with an odd length moves up unchanged.
 	for len(level) > 1 {
-		prefix := [1 + HashSize]byte{1}
-		for index := range len(level) / 2 {
-			copy(prefix[1:], level[2*index][:])
-			batch.AddMessage(level[index][:], prefix[:], level[2*index+1][:])
-		}
-		batch.Flush()
+		hashPairs(batch, level, level)
 		level = append(level[:len(level)/2], level[len(level)/2*2:]...)
 	}
 	return ComputeMerkleRoot(level)
+}
+
+// hashPairs sets parents[i] to HashChildren of children[2i] and children[2i+1]. The two slices may be the same.
+func hashPairs(batch *batchhash.Batch, parents, children []Hash) {
+	prefix := [1 + HashSize]byte{1}
+	for index := range len(children) / 2 {
+		copy(prefix[1:], children[2*index][:])
+		batch.AddMessage(parents[index][:], prefix[:], children[2*index+1][:])
+	}
+	batch.Flush()
 }
 
 // MerkleTree holds every node of an RFC 6962 tree, so that a path costs no hashing. It is immutable.
@@ -80,13 +85,13 @@ type MerkleTree struct {
 
 // NewMerkleTree takes ownership of leafHashes, which must not be empty.
 func NewMerkleTree(leafHashes []Hash) MerkleTree {
+	batch := batchhash.SHA256.StartBatch()
+	defer batch.Finish()
 	levels := [][]Hash{leafHashes}
 	for level := leafHashes; len(level) > 1; level = levels[len(levels)-1] {
 		parents := make([]Hash, (len(level)+1)/2)
 		parents[len(parents)-1] = level[len(level)-1]
-		for index := range len(level) / 2 {
-			parents[index] = HashChildren(level[2*index], level[2*index+1])
-		}
+		hashPairs(batch, parents, level)
 		levels = append(levels, parents)
 	}
 	return MerkleTree{levels: levels}
