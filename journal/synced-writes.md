@@ -50,4 +50,9 @@ next round early still waits for the proposal.
 ## Measurements
 
 On 12 cores of a shared machine, `degraded_validators` had a p99 of 14.03 s with two slow disks and 14.65 s with one in every quorum. The p99 from a Kestrel slot to its
-commit was 0.93 s.
+commit was 0.93 s. That is one run, with the syncs and the early rounds together. Their separate gains were not measured. The figures before the change are from another machine.
+
+`site_cut_off`, with the batching client instead of wallets, had a p99 of 14.99 s around the cut and 14.26 s after it, and a maximum of 17.3 s.
+
+In a power-loss run, each validator had its own ext4 image, which lost its unsynced pages, or a random part of them, at random times and just before syncs. Only a minimal quorum
+returned each time. All 229 confirmed transfers arrived once, and the audit passed. `TestSignatureWaitsForOneSyncUnlessPeersCouldNeedTheLog` checks the order of the syncs.
