@@ -1,5 +1,7 @@
 # One retry rule for wallets
 
+**Superseded** by [the wait on evidence](wallet-wait-on-evidence.md).
+
 ## Problem
 
 In release 0.2.0 a wait had backup, overdue and silence timers, a standby stream and three backoff counters. Queries had nested retries for lag,
