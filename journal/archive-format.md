@@ -62,3 +62,18 @@ Converting at the start would stop a validator for as long as its history takes 
 - The SDK speaks HTTP/2 without TLS, which nginx does not. Range requests now use HTTP/1.1 there.
 - A copy of a running node had a sealed segment that its manifest did not list yet. Sealing now writes the manifest.
 - A start with the wrong genesis wrote a manifest that then refused the right one. The stored blocks now decide.
+
+## The upgrade
+
+`scenarios/upgrade.json`, scaled to 320 transfers/s each way on 7 + 7 validators, replaced release 0.3.0 one process at a time and then activated version 4. No slot was missed, no request refused, and all 123,124 transfers were credited.
+Those stores were minutes old. The conversion of a large one has not been timed.
+
+## Not done
+
+- A validator still keeps its block log and transaction bodies for as long as its history. They are larger than the archive, and only syncing peers and `GetBlock` need them.
+- Nodes compute hash files and seal trees only from headers that they have, and copy none. A validator that joined by a snapshot and has a retention therefore lacks old hashes, and a group of 64 that no single source has completely cannot be verified.
+- A seal's tree is served only once some node has exactly the sealed blocks. If the chosen archive gains older blocks between the proposal and its execution, governance must seal again.
+- `archive verify` does not check `batches/` or `seals/`, and a validator does not copy `batches/`.
+- A mirror's tail is as old as the node's last checkpoint or sealed segment. It could sync on a timer.
+- The outline of a large block computes the entries hashes that the archive already stores.
+- Not measured: a real archive of 60 million transfers (the parts of a proof were measured separately), reads from a cold disk, a bucket, and a segment at 100,000 transfers/s. Power loss and a full disk were injected in a simulated file system; real processes were only killed.

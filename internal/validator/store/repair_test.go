@@ -19,7 +19,7 @@ import (
 func TestLostSegmentsBecomeGapsWithoutANewBlock(t *testing.T) {
 	options := Options{Directory: t.TempDir(), BlockInterval: 10 * time.Millisecond}
 	s := openStore(t, options)
-	finalizeBlocks(t, s, layout.SegmentBlocks+2)
+	finalizeBlocks(t, s, layout.SegmentBlocks+checkpointInterval)
 	for height, suffix := range map[uint64]string{1: layout.SealedSuffix, layout.SegmentBlocks + 1: layout.PartialSuffix} {
 		require.NoError(t, os.Remove(filepath.Join(options.Directory, archiveDirectory, layout.Blocks.FormatSegmentName(height, suffix))))
 		require.Eventually(t, func() bool {

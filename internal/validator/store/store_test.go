@@ -5,10 +5,12 @@ import (
 	"flag"
 	"io"
 	"os"
+	"strings"
 	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -205,6 +207,20 @@ func TestImportSnapshotKeepsEarlierHistoryAndItsGapCanBeFilled(t *testing.T) {
 	changes, err := s.ListValidatorSetChanges(0, 2)
 	require.NoError(t, err)
 	require.Equal(t, []ValidatorSetChange{{7, []byte("header 7")}, imported}, changes)
+}
+
+func TestNewestBlocksAreReadWithoutTheDisk(t *testing.T) {
+	injector := &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if strings.Contains(operation.Path, archiveDirectory) {
+			return assert.AnError
+		}
+		return nil
+	})}
+	s := openStore(t, buildOptions(errorfs.Wrap(vfs.NewMem(), injector), 0))
+	finalizeBlocks(t, s, checkpointInterval) // The checkpoint waits for the writer.
+	injector.On()
+	verifyHeight(t, s, checkpointInterval)
+	verifyHeight(t, s, checkpointInterval-1)
 }
 
 func TestOpenCheckpointSurvivesItsReplacement(t *testing.T) {

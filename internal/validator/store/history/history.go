@@ -2,7 +2,7 @@
 // by batch.
 //
 // Append only enqueues a block. One goroutine appends it to the archive and its keys to the index, both without fsync.
-// Queued blocks are served from memory, and index lookups wait for the queue.
+// Queued and the newest written blocks are served from memory, and index lookups wait for the queue.
 //
 // A flush syncs the archive and the index, and then commits the durable height. After Open, the heights above that one are
 // absent until the validator appends them again while it replays the block log.
@@ -27,6 +27,10 @@ import (
 
 // maxQueuedBlocks bounds the memory of the queue. Append blocks while the writer is that far behind.
 const maxQueuedBlocks = 4
+
+// recentBlockCount written blocks stay in memory. Every gateway downloads them while wallets wait, and a read from the
+// archive decompresses and hashes each body.
+const recentBlockCount = 2
 
 // queuedBlock is a block that the writer has not finished.
 type queuedBlock struct {
@@ -71,7 +75,8 @@ type History struct {
 	queueMutex sync.Mutex
 	// bounds excludes the archive's blocks that are pruned or not yet replayed. The next Append follows its last height.
 	bounds eventlog.HeightRange
-	queued []*queuedBlock // consecutive, and ending at bounds.Last
+	queued []*queuedBlock                 // consecutive, and ending at bounds.Last
+	recent [recentBlockCount]*queuedBlock // by height modulo its length
 
 	// unprobed are the heights whose segments RemoveDamaged has yet to probe.
 	unprobed eventlog.Ranges

@@ -29,7 +29,7 @@ type blockSource interface {
 func (h *History) openBlock(height uint64) (*blockReader, error) {
 	h.queueMutex.Lock()
 	bounds := h.bounds
-	var queued *queuedBlock
+	queued := h.recent[height%recentBlockCount]
 	if index := slices.IndexFunc(h.queued, func(block *queuedBlock) bool { return block.height == height }); index >= 0 {
 		queued = h.queued[index]
 	}
@@ -40,7 +40,7 @@ func (h *History) openBlock(height uint64) (*blockReader, error) {
 		return nil, fmt.Errorf("height %d %w: history ends at height %d", height, disk.ErrNotFound, bounds.Last)
 	case height < bounds.First:
 		return nil, h.convertReadError(height, archivestore.ErrNotStored)
-	case queued != nil:
+	case queued != nil && queued.height == height:
 		return &queued.blockReader, nil
 	case h.oldEvents.GetRanges().Contains(height):
 		source = h.oldEvents

@@ -26,6 +26,7 @@ func (h *History) runWriter() {
 		_ = h.disk.RecordFailure(h.writeBlock(block))
 		h.queueMutex.Lock()
 		h.queued = slices.Delete(h.queued, 0, 1)
+		h.recent[block.height%recentBlockCount] = block
 		h.queueMutex.Unlock()
 		close(block.written)
 	}
