@@ -21,3 +21,6 @@ connections fill the address's share of the memory. A saturated gateway refuses 
   refuse that relayer.
 
 **Tests.** `TestKnownBugFloodOnManyConnectionsRefusesARelayerOfItsAddress` and `TestFloodOfOneAddressRefusesNoWebSocketOfAnother`.
+
+**A failed attempt.** Each connection was exempt with one request instead of 4 uploads or 8 queries. In one run each, the probe then had 8 and 20 of 20 requests refused, against 7 and 18 before. Which limit refused them
+was not traced. With one stalled upload on each of 3,500 connections, which no rule per connection can tell from the probe, 4 of 20 were refused.
