@@ -73,7 +73,7 @@ Those stores were minutes old. The conversion of a large one has not been timed.
 - A validator still keeps its block log and transaction bodies for as long as its history. They are larger than the archive, and only syncing peers and `GetBlock` need them.
 - Nodes compute hash files and seal trees only from headers that they have, and copy none. A validator that joined by a snapshot and has a retention therefore lacks old hashes, and a group of 64 that no single source has completely cannot be verified.
 - A seal's tree is served only once some node has exactly the sealed blocks. If the chosen archive gains older blocks between the proposal and its execution, governance must seal again.
-- `archive verify` does not check `batches/` or `seals/`, and a validator does not copy `batches/`.
+- `archive verify` does not check `batches/`, and a validator does not copy `batches/`.
 - A mirror's tail is as old as the node's last checkpoint or sealed segment. It could sync on a timer.
 - The outline of a large block computes the entries hashes that the archive already stores.
 - Not measured: a real archive of 60 million transfers (the parts of a proof were measured separately), reads from a cold disk, a bucket, and a segment at 100,000 transfers/s. Power loss and a full disk were injected in a simulated file system; real processes were only killed.

@@ -31,10 +31,16 @@ type CheckReport struct {
 	OldGaps eventlog.Ranges
 	// Faults has one entry for each missing or damaged file.
 	Faults []*FileError
+
+	faultyNames map[string]bool
 }
 
 func (r *CheckReport) addFault(fault *FileError) {
-	if len(r.Faults) == 0 || r.Faults[len(r.Faults)-1].Name != fault.Name {
+	if r.faultyNames == nil {
+		r.faultyNames = make(map[string]bool)
+	}
+	if !r.faultyNames[fault.Name] {
+		r.faultyNames[fault.Name] = true
 		r.Faults = append(r.Faults, fault)
 	}
 }
@@ -81,7 +87,41 @@ func (c Check) Run(ctx context.Context) (*CheckReport, error) {
 	if _, err = reader.checkSeries(ctx, query{anchor: c.Anchor, series: layout.Commits}, commits, report, advance); err != nil {
 		return nil, err
 	}
-	return report, reader.checkHashes(ctx, c.Subject, c.Anchor, report)
+	if err := reader.checkHashes(ctx, c.Subject, c.Anchor, report); err != nil {
+		return nil, err
+	}
+	return report, c.checkSeal(ctx, report)
+}
+
+// checkSeal verifies the tree of the anchor's seal, if Subject has its index. Only a node with all sealed blocks can have it.
+func (c Check) checkSeal(ctx context.Context, report *CheckReport) error {
+	seal := c.Anchor.Seal
+	if seal.LeafCount == 0 {
+		return nil
+	}
+	index, err := readSealIndex(ctx, &timedSource{source: c.Subject, timeout: longTimeout}, seal)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if fault := FindFault(err); fault != nil {
+		report.addFault(fault)
+		return nil
+	} else if err != nil {
+		return err
+	}
+	reader := NewReader(ReaderOptions{Identity: c.Options.Identity, Sources: []Source{c.Subject}})
+	tree := getSealTree(seal, index)
+	for leafIndex := uint64(0); leafIndex < seal.LeafCount; {
+		groups, err := reader.readGroups(ctx, tree, leafIndex)
+		if fault := FindFault(err); fault != nil {
+			report.addFault(fault)
+			leafIndex += layout.GroupSize - leafIndex%layout.GroupSize
+		} else if err != nil {
+			return err
+		} else {
+			leafIndex += uint64(len(groups[0]))
+		}
+	}
+	return nil
 }
 
 // FindFault returns the file that err blames, or nil if the source did not answer or the proof was unavailable.
@@ -131,7 +171,6 @@ func (r *Reader) checkHashes(ctx context.Context, subject Source, anchor *Anchor
 	}
 	firstLeaf, endLeaf := max(report.Heights.First, firstHeight)-firstHeight, min(report.Heights.Last-firstHeight+1, tree.peaks.LeafCount)
 	source := &timedSource{source: subject, timeout: longTimeout}
-	faultyNames := map[string]bool{}
 	// nextNodes[i] is the first node of stored level i that is not compared yet.
 	var nextNodes [64/layout.LevelStride + 1]uint64
 	for leafIndex := firstLeaf; leafIndex < endLeaf; leafIndex = nextNodes[0] {
@@ -146,13 +185,12 @@ func (r *Reader) checkHashes(ctx context.Context, subject Source, anchor *Anchor
 			nextNodes[index] = groupStart + uint64(len(group))
 			end := min(nextNodes[index], endLeaf>>level)
 			name, offset := tree.directory.LocateNode(level, start)
-			if start >= end || faultyNames[name] {
+			if start >= end || report.faultyNames[name] {
 				continue
 			}
 			expected := group[start-groupStart : end-groupStart]
 			_, err := readGroup(ctx, source, name, offset, len(expected), protocol.ComputeMerkleRoot(expected))
 			if fault := FindFault(err); fault != nil {
-				faultyNames[name] = true
 				report.addFault(fault)
 			} else if err != nil {
 				return err

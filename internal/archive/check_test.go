@@ -112,6 +112,10 @@ func TestSealVerifiesBlocksBelowAGapWithoutTheirValidators(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, report.Faults)
 	require.Equal(t, stored.Complement(allHeights), report.OldGaps)
+	leafName, _ := layout.GetSealTree(h.Anchor.Seal).LocateNode(0, 0)
+	for _, name := range []string{indexName, leafName} {
+		require.Equal(t, []string{name}, listFaults(t, h.newCheck(replaceFile(store, name, []byte("{}")), store)))
+	}
 	lacking := h.buildStore(t, stored[1:]...)
 	require.Equal(t, []string{layout.Blocks.FormatSegmentName(1, layout.PartialSuffix)}, listFaults(t, h.newCheck(lacking, store)))
 }

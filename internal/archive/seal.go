@@ -33,14 +33,15 @@ func (b *SealBuilder) GetSeal() protocol.HistorySeal {
 
 func readSealIndex(ctx context.Context, source *timedSource, seal protocol.HistorySeal) (*layout.SealIndex, error) {
 	index := new(layout.SealIndex)
-	if err := readJSON(ctx, source, layout.FormatSealIndexName(seal), index); err != nil {
+	name := layout.FormatSealIndexName(seal)
+	if err := readJSON(ctx, source, name, index); err != nil {
 		return nil, err
 	}
 	if len(index.Peaks) != bits.OnesCount64(seal.LeafCount) || (protocol.BlockAccumulator{Peaks: index.Peaks}).Root() != seal.Root {
-		return nil, fmt.Errorf("the peaks do not have root %s", seal.Root)
+		return nil, &FileError{Name: name, Err: fmt.Errorf("the peaks do not have root %s", seal.Root)}
 	}
 	if heightCount := eventlog.Ranges(index.Blocks).Count(); heightCount != seal.LeafCount {
-		return nil, fmt.Errorf("the index has %d heights, expected %d", heightCount, seal.LeafCount)
+		return nil, &FileError{Name: name, Err: fmt.Errorf("the index has %d heights, expected %d", heightCount, seal.LeafCount)}
 	}
 	return index, nil
 }

@@ -22,6 +22,11 @@ func getAccumulatorTree(anchor *Anchor) hashTree {
 	return hashTree{layout.AccumulatorTree, protocol.BlockAccumulator{LeafCount: anchor.Accumulator.LeafCount, Peaks: anchor.Accumulator.Peaks}}
 }
 
+// getSealTree needs a result of readSealIndex.
+func getSealTree(seal protocol.HistorySeal, index *layout.SealIndex) hashTree {
+	return hashTree{layout.GetSealTree(seal), protocol.BlockAccumulator{LeafCount: seal.LeafCount, Peaks: index.Peaks}}
+}
+
 // groupKey identifies a group of nodes by its root, so a cached group is valid under every anchor.
 type groupKey struct {
 	root  protocol.Hash
@@ -130,7 +135,7 @@ func (r *Reader) locateLeaf(ctx context.Context, anchor *Anchor, leaf protocol.B
 }
 
 func (r *Reader) locateSealedLeaf(ctx context.Context, seal protocol.HistorySeal, index *layout.SealIndex, leaf protocol.BlockLeaf) (located locatedLeaf, err error) {
-	located.tree = hashTree{layout.GetSealTree(seal), protocol.BlockAccumulator{LeafCount: seal.LeafCount, Peaks: index.Peaks}}
+	located.tree = getSealTree(seal, index)
 	var isSealed bool
 	if located.leafIndex, isSealed = index.FindLeafIndex(leaf.Height); !isSealed {
 		return located, missingError("the seal omits the height")
