@@ -57,11 +57,12 @@ lowest. The default cap of 4 outbids a flood at the minimum or at twice that. A 
 |---|---|---|---|
 | Classes in admission, bundles and order | 300/s | 92 s | 336 and 24 of 1,428 |
 | Refused wallets also close their connections and back off | 300/s | 125 s | 291 and 29 of 1,457 |
-| A sender's fee classes are decided separately | 150/s, on 4 cores | 14.09 s | none of 546 |
+| A sender's fee classes are decided separately | 300/s | 14.02 s | none of 1,082 |
+| The same | 150/s, on 4 cores | 14.09 s | none of 546 |
 
 My guess after the first run was wrong. Refused wallets made 42 requests on 12 connections each, so I blamed saturated gateways. The backoff cut that to 11 on 7, and changed nothing for the urgent ones.
 Their cause was that the pool decided once per sender and request, at the sender's lowest class. Senders follow a Zipf law, so a gateway's batch nearly always had a cheap
 transaction of a popular sender beside its urgent one. Only account sequences need one decision. The same change ordered the dominant senders' quarter by class, and gave
-a heavy sender's higher fee the capacity of a light one, so the three are not measured separately. In the last run all 14,484 ordinary transfers were credited, at p99 100 s.
+a heavy sender's higher fee the capacity of a light one, so the three are not measured separately. The last two runs had 48 s of load instead of 72, and credited every ordinary transfer, at p99 102 and 100 s.
 
 `BenchmarkSubmit` and `BenchmarkReceive` of the pool, alternating three times with the previous code, took 7.7 to 8.5 against 8.2 to 8.8 µs, and 6.5 to 8.3 against 7.0 to 8.1 µs.
