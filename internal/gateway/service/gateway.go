@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"runtime"
+	"sync/atomic"
 
 	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
@@ -32,7 +33,10 @@ type Gateway struct {
 	pushQueue *watch.Queue
 	// releaseQueue runs the watches that a block releases in bulk.
 	releaseQueue *watch.Pacer
-	watches      watchSet
+	// backgroundQueue runs the watches whose new state no client waits for, after a burst of releaseQueue.
+	backgroundQueue *watch.Queue
+	watches         watchSet
+	confirmedTips   atomic.Pointer[confirmedTips]
 	// evidenceUpdates announces a ledger's new block, and new confirmations of its tip.
 	evidenceUpdates watch.Topics[*mirror.Ledger]
 	batchProofs     *batchProofCache
@@ -42,13 +46,14 @@ type Gateway struct {
 func NewGateway(ledgers mirror.Pair, server *apiserver.Server, limiter *capacity.Limiter, registerer prometheus.Registerer) *Gateway {
 	longerInterval := max(ledgers[0].Source.Schedule().BlockInterval, ledgers[1].Source.Schedule().BlockInterval)
 	g := &Gateway{
-		ledgers:      ledgers,
-		server:       server,
-		capacity:     limiter,
-		pushQueue:    watch.NewQueue(runtime.GOMAXPROCS(0)),
-		releaseQueue: watch.NewPacer(runtime.GOMAXPROCS(0), longerInterval/4, server.Admission.IsPathCongested),
-		watches:      watchSet{members: map[*Watch]struct{}{}},
-		batchProofs:  newBatchProofCache(),
+		ledgers:         ledgers,
+		server:          server,
+		capacity:        limiter,
+		pushQueue:       watch.NewQueue(runtime.GOMAXPROCS(0)),
+		releaseQueue:    watch.NewPacer(runtime.GOMAXPROCS(0), longerInterval/4, server.Admission.IsPathCongested),
+		backgroundQueue: watch.NewQueue(max(runtime.GOMAXPROCS(0)/4, 1)),
+		watches:         watchSet{members: map[*Watch]struct{}{}},
+		batchProofs:     newBatchProofCache(),
 	}
 	promauto.With(registerer).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "proofrelay_gateway_watches",
@@ -56,6 +61,10 @@ func NewGateway(ledgers mirror.Pair, server *apiserver.Server, limiter *capacity
 	}, func() float64 { return float64(g.watches.countWatches()) })
 	return g
 }
+
+// YieldToResults waits briefly while a block's results are being pushed. Those wallets have waited longest, and every
+// other request of a wallet can afford the delay.
+func (g *Gateway) YieldToResults() { g.releaseQueue.WaitForBurst() }
 
 // GetCoverage implements GatewayService.
 func (g *Gateway) GetCoverage(

@@ -19,6 +19,9 @@ import (
 // confirmationMargin is how much longer confirmations must stay fresh, for the network and a wallet's clock error.
 const confirmationMargin = 2 * time.Second
 
+// confirmedTipsLifetime is small against the time in which a gateway notices that it is no longer current.
+const confirmedTipsLifetime = 50 * time.Millisecond
+
 // GetTips implements GatewayService.
 func (g *Gateway) GetTips(
 	ctx context.Context, request *connect.Request[proofrelayv1.GetTipsRequest],
@@ -30,7 +33,7 @@ func (g *Gateway) GetTips(
 	return connect.NewResponse(response), nil
 }
 
-// DescribeTips is GetTips for any transport. The caller owns the response and its tips, but not the confirmations.
+// DescribeTips is GetTips for any transport. The caller may replace a tip's header, if it has one, and must modify nothing else.
 func (g *Gateway) DescribeTips(ctx context.Context, query *proofrelayv1.GetTipsRequest) (*proofrelayv1.GetTipsResponse, error) {
 	if err := checkChallenge(query.GetChallenge()); err != nil {
 		return nil, err
@@ -40,7 +43,7 @@ func (g *Gateway) DescribeTips(ctx context.Context, query *proofrelayv1.GetTipsR
 			return nil, err
 		}
 	}
-	if confirmed := g.describeConfirmedTips(query); confirmed != nil {
+	if confirmed := g.getConfirmedTips(query); confirmed != nil {
 		return confirmed, nil
 	}
 	response := new(proofrelayv1.GetTipsResponse)
@@ -70,12 +73,34 @@ func (g *Gateway) DescribeTips(ctx context.Context, query *proofrelayv1.GetTipsR
 	return response, nil
 }
 
-// describeConfirmedTips returns the parameters without proofs, or nil unless query accepts that and other operators'
-// fresh confirmations agree with both tips.
-func (g *Gateway) describeConfirmedTips(query *proofrelayv1.GetTipsRequest) *proofrelayv1.GetTipsResponse {
+// confirmedTips is the answer that nearly all wallets get. It holds until expiry or a new block.
+type confirmedTips struct {
+	response *proofrelayv1.GetTipsResponse
+	headers  [2]*upstream.Header
+	expiry   bootclock.Time
+}
+
+// getConfirmedTips returns the shared result of describeConfirmedTips, or nil if query needs another answer.
+func (g *Gateway) getConfirmedTips(query *proofrelayv1.GetTipsRequest) *proofrelayv1.GetTipsResponse {
 	if g.Operator == nil || !query.GetAcceptConfirmations() || query.GetOmitProofs() || needsRequest(query) {
 		return nil
 	}
+	if query.GetProofLedgerId() != "" {
+		return g.describeConfirmedTips(query)
+	}
+	now := bootclock.Now()
+	headers := [2]*upstream.Header{g.ledgers[0].Source.GetTipHeader(), g.ledgers[1].Source.GetTipHeader()}
+	cached := g.confirmedTips.Load()
+	if cached == nil || cached.headers != headers || now.After(cached.expiry) {
+		cached = &confirmedTips{response: g.describeConfirmedTips(query), headers: headers, expiry: now.Add(confirmedTipsLifetime)}
+		g.confirmedTips.Store(cached)
+	}
+	return cached.response
+}
+
+// describeConfirmedTips returns the parameters without proofs, or nil unless other operators' fresh confirmations agree
+// with both tips.
+func (g *Gateway) describeConfirmedTips(query *proofrelayv1.GetTipsRequest) *proofrelayv1.GetTipsResponse {
 	response := &proofrelayv1.GetTipsResponse{Confirmations: g.Operator.GetTipConfirmations()}
 	arrivalTime := time.Now().Add(confirmationMargin)
 	for _, ledger := range g.ledgers {

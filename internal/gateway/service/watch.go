@@ -104,15 +104,34 @@ func (g *Gateway) NewWatch(ctx context.Context, query *proofrelayv1.WatchTransac
 			w.knownState = statePending
 		}
 	}
-	refresh := func() {
-		w.applyStep(func() error {
-			w.isEvidenceDue = w.checkExplanation()
-			return w.readIndex()
-		})
-	}
-	w.task = g.pushQueue.NewTask(refresh)
-	w.releaseTask = g.releaseQueue.NewTask(refresh)
+	w.task = g.pushQueue.NewTask(w.refresh)
+	w.releaseTask = g.releaseQueue.NewTask(w.refresh)
 	return w, nil
+}
+
+// refresh is the work of the watch's tasks.
+func (w *Watch) refresh() {
+	w.applyStep(func() error {
+		w.isEvidenceDue = w.checkExplanation()
+		return w.readIndex()
+	})
+}
+
+// selectExecutionTask returns the task that the transaction's block schedules.
+func (w *Watch) selectExecutionTask() *watch.Task {
+	switch {
+	case w.ledger.Source.Schedule().BlockInterval <= w.ledger.Counterparty.Source.Schedule().BlockInterval:
+		// On the faster ledger, a wallet that learns of its inclusion a second late submits again.
+		return w.task
+	case w.explanation != nil && w.explanation.defersSaved:
+		// The same block releases credits, and this watch normally only has to subscribe to its batch.
+		return w.gateway.backgroundQueue.NewTask(func() {
+			w.gateway.YieldToResults()
+			w.refresh()
+		})
+	default:
+		return w.releaseTask
+	}
 }
 
 func identifyTransaction(
@@ -139,12 +158,7 @@ func (w *Watch) Start(signed []byte) {
 		if w.isEvidenceDue = w.checkExplanation(); w.explanation != nil && !w.isEvidenceDue {
 			w.scheduleExplanation(w.explanation.dueTime)
 		}
-		// On the faster ledger, a wallet that learns of its inclusion a second late submits again.
-		executionTask := w.task
-		if w.ledger.Source.Schedule().BlockInterval > w.ledger.Counterparty.Source.Schedule().BlockInterval {
-			executionTask = w.releaseTask
-		}
-		w.unsubscribers = append(w.unsubscribers, w.ledger.Hub.Executions.Subscribe(w.reference.ID, executionTask))
+		w.unsubscribers = append(w.unsubscribers, w.ledger.Hub.Executions.Subscribe(w.reference.ID, w.selectExecutionTask()))
 		if err := w.readIndex(); err != nil {
 			return err
 		}
@@ -309,11 +323,14 @@ func (w *Watch) awaitDecline(declined *index.DeclinedPacket) {
 }
 
 func (w *Watch) submitTransaction(signed []byte) {
+	// The transactions of one batch share a worker, which costs less than a goroutine each.
 	w.ledger.Submitter.SubmitWithCallback(caller.FromContext(w.ctx).Address, [][]byte{signed}, func(submission *submit.Submission) {
-		if submission.Results[0].IsNew {
-			w.requestReceipt(signed)
-		}
-		w.applyStep(func() error { return w.holdSubmission(signed, w.readSubmission(submission)) })
+		w.gateway.pushQueue.NewTask(func() {
+			if submission.Results[0].IsNew {
+				w.requestReceipt(signed)
+			}
+			w.applyStep(func() error { return w.holdSubmission(signed, w.readSubmission(submission)) })
+		}).Schedule()
 	})
 }
 

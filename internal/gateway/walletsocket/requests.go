@@ -22,6 +22,9 @@ func (s *socket) startRequest(request *proofrelayv1.WalletRequest) error {
 	if err := admission.AdmitMessage(s.ctx); err != nil {
 		return err
 	}
+	if canWait(request) {
+		s.Service.YieldToResults()
+	}
 	switch body := request.GetRequest().(type) {
 	case *proofrelayv1.WalletRequest_Cancel:
 	case *proofrelayv1.WalletRequest_Watch:
@@ -38,6 +41,13 @@ func (s *socket) startRequest(request *proofrelayv1.WalletRequest) error {
 		return protocol.Rejectf(protocol.CodeInvalidField, "request", "", "expected get_tips, watch, cancel, submit, get_balances or list_set_changes")
 	}
 	return nil
+}
+
+// canWait reports whether request starts a transfer or follows its result. The others may be on the way to a result.
+func canWait(request *proofrelayv1.WalletRequest) bool {
+	tips := request.GetGetTips()
+	return len(request.GetWatch().GetTransaction()) > 0 || request.GetGetBalances() != nil ||
+		(tips != nil && !tips.GetOmitProofs() && len(tips.GetChallenge()) == 0)
 }
 
 // runRequest calls start, which must arrange one call of finish. If too many requests are running, it waits for that

@@ -39,7 +39,7 @@ type Pacer struct {
 // maxDuration, while isCongested is false, and otherwise up to congestedReleaseDuration.
 func NewPacer(maxWorkers int, maxDuration time.Duration, isCongested func() bool) *Pacer {
 	p := &Pacer{Queue: NewQueue(maxWorkers), maxDuration: maxDuration, isCongested: isCongested}
-	p.runBurst = p.releaseTasks
+	p.runChunk = p.releaseTasks
 	return p
 }
 
@@ -53,9 +53,14 @@ func (p *Pacer) SampleCongestion() bool {
 	return isCongested
 }
 
+func (p *Pacer) isPacing() bool {
+	latest := p.congestionTime.Load()
+	return latest != nil && time.Since(*latest) <= congestionMemory
+}
+
 func (p *Pacer) releaseTasks() {
 	p.SampleCongestion()
-	if latest := p.congestionTime.Load(); latest == nil || time.Since(*latest) > congestionMemory {
+	if !p.isPacing() {
 		p.runTasks(tasksPerYield)
 		return
 	}

@@ -83,3 +83,20 @@ func TestPacedQueueFinishesWithinAQuarterOfAShortBlockInterval(t *testing.T) {
 	delays := runPacedBlock(t, 20_000, maxDuration, func(int, time.Duration) bool { return false })
 	require.LessOrEqual(t, slices.Max(delays), maxDuration)
 }
+
+func TestOtherWorkWaitsForABurstButNotForLong(t *testing.T) {
+	const taskDuration = 100 * time.Microsecond
+	for taskCount, expected := range map[int]time.Duration{minBurstLength - 1: 0, 1000: 999 * taskDuration, 10_000: maxBurstPriority} {
+		synctest.Test(t, func(t *testing.T) {
+			queue := NewPacer(1, time.Second, func() bool { return false })
+			start := time.Now()
+			for range taskCount {
+				queue.NewTask(func() { time.Sleep(taskDuration) }).Schedule()
+			}
+			queue.WaitForBurst()
+			require.Equal(t, expected, time.Since(start))
+			time.Sleep(time.Minute)
+			require.Nil(t, queue.burst.Load())
+		})
+	}
+}

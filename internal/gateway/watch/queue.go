@@ -14,9 +14,11 @@ const tasksPerYield = 64
 // Queue runs scheduled tasks in the order of their creation, so the wallet that has waited longest is served first.
 type Queue struct {
 	maxWorkers int
-	// runBurst runs some of the scheduled tasks.
-	runBurst     func()
+	// runChunk runs some of the scheduled tasks.
+	runChunk     func()
 	lastSequence atomic.Uint64
+	// burst is written under the mutex, and nil outside a burst.
+	burst atomic.Pointer[burst]
 
 	mutex       sync.Mutex
 	scheduled   taskHeap
@@ -26,7 +28,7 @@ type Queue struct {
 // NewQueue returns a Queue that runs at most maxWorkers tasks at once. It has no goroutine while it is empty.
 func NewQueue(maxWorkers int) *Queue {
 	q := &Queue{maxWorkers: maxWorkers}
-	q.runBurst = func() { q.runTasks(tasksPerYield) }
+	q.runChunk = func() { q.runTasks(tasksPerYield) }
 	return q
 }
 
@@ -40,7 +42,7 @@ type Task struct {
 	isScheduled bool
 }
 
-// NewTask returns a task of q. run must not block, and may be called concurrently with itself.
+// NewTask returns a task of q. run must not block for long, and may be called concurrently with itself.
 func (q *Queue) NewTask(run func()) *Task {
 	return &Task{queue: q, sequence: q.lastSequence.Add(1), run: run}
 }
@@ -55,6 +57,7 @@ func (t *Task) Schedule() {
 	}
 	t.isScheduled = true
 	heap.Push(&q.scheduled, t)
+	q.updateBurst()
 	if q.workerCount < q.maxWorkers && q.workerCount*tasksPerYield < len(q.scheduled) {
 		q.workerCount++
 		go q.runWorker()
@@ -63,7 +66,7 @@ func (t *Task) Schedule() {
 
 func (q *Queue) runWorker() {
 	for q.checkBacklog() > 0 {
-		q.runBurst()
+		q.runChunk()
 		runtime.Gosched()
 	}
 }
@@ -104,6 +107,7 @@ func (q *Queue) popTask() *Task {
 	}
 	task := heap.Pop(&q.scheduled).(*Task)
 	task.isScheduled = false
+	q.updateBurst()
 	return task
 }
 
