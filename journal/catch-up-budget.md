@@ -66,8 +66,15 @@ at about 1,050 ns. Its profile is the balance trie and the credits, in which no 
 | 3 million waiting, then 10,000/s; 2+4 validators and two gateways on 12 cores: recovery | 20.0 s | 19.6 s |
 | The same: p99 of new transfers, in the same and in the other direction | 18.6 s, 17.9 s | 17.3 s, 14.0 s |
 | The same: CPU time per relayer | 15.4 s | 4.4 s |
+| 3.8 million refunds at once; 4+1 validators on 12 cores: Kestrel's p99 from slot to commit | 4.19 s | 0.54 s |
+| The same: p99 of new transfers from Kestrel and from Osprey | 17.8 s, 13.9 s | 14.0 s, 14.1 s |
+| The same: time until the last refund | 14.4 s | 24.2 s |
+| 2.5 million waiting, then 30,000/s; otherwise as the first halt: recovery, and p99 of new transfers | Not run | 19.4 s, **25.7 s** |
 
-That backlog was sent at the source's limit, so 8% of the new transfers missed their slot on the source. The run's new traffic was also too light to show the first cause.
+The last run misses its target before relaying begins. Of its new transfers, 86% missed their slot on the source, and the p99 until saved was 12.1 s over the whole
+run, with 117,000 refusals for overload. Kestrel's blocks were on time, and the same gateways had passed 34,000/s during the halt without a missed slot. In the run at
+10,000/s, 8% missed their slot. The suspected cause is that gateways shed submissions while they download and index the catch-up blocks. That was not confirmed.
+
 The scenario gains were not measured for each change by itself.
 
 ## The refund's latency
