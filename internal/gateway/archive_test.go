@@ -1,8 +1,11 @@
 package gateway
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -15,6 +18,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/lightclient"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 func TestGatewayCopiesRebuildsAndRepairsFromSegments(t *testing.T) {
@@ -56,4 +60,24 @@ func TestGatewayCopiesRebuildsAndRepairsFromSegments(t *testing.T) {
 	require.NoError(t, poll.WaitUntil(ctx, 20*time.Millisecond, func() bool { return g.requestHeader(ctx, 1) == 0 }))
 	g.waitForCoverage(ctx, t, isComplete)
 	requireOldProof(g)
+}
+
+func TestGatewayCopiesVersion4HistoryFromAMirrorByTheAccumulator(t *testing.T) {
+	d := startGatewayDevnet(t, protocol.LatestVersion)
+	ctx := newTestContext(t)
+	status := d.completeTransfer(ctx, t, d.wallet)
+	// The mirror is a plain file server. The upstream serves no segment, and no block of Kestrel up to the settlement.
+	mirror := httptest.NewServer(http.FileServer(http.Dir(filepath.Join(d.process.Directory(), "data", "kestrel", "archive"))))
+	defer mirror.Close()
+	upstreamURL := startPrunedProxy(t, startFilteringProxy(t, d.gateway.url, isSegmentDownload), func(query *proofrelayv1.GetBlockEventsRequest) bool {
+		return query.GetFirstHeight() <= status.Settled.Height
+	})
+	file := *d.file
+	file.Ledgers = slices.Clone(file.Ledgers)
+	file.Ledgers[0].Archives = []string{mirror.URL}
+	g := startGateway(t, Options{Network: &file, Upstreams: []string{upstreamURL}})
+	g.waitForCoverage(ctx, t, hasAllHistory)
+	response, err := g.GetTransferProof(ctx, connect.NewRequest(&proofrelayv1.GetTransferProofRequest{Id: status.ID.String()}))
+	require.NoError(t, err)
+	require.Equal(t, lightclient.OutcomeAcknowledged, verifyTransferProof(t, d.file, response.Msg.GetStatus().GetProof()).Outcome)
 }

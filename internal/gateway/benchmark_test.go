@@ -130,9 +130,11 @@ func BenchmarkFollow(b *testing.B) {
 	}
 	networkPath := filepath.Join(b.TempDir(), "network.toml")
 	require.NoError(b, network.file.Save(networkPath))
-	address := cmp.Or(*historyAddress, "127.0.0.1:27000")
-	process := exec.CommandContext(b.Context(), *followExecutable, "gateway", "--network", networkPath, "--dir", b.TempDir(), "--listen", address,
-		"--metrics-address", "127.0.0.1:27001")
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(b, err)
+	address := listener.Addr().String()
+	require.NoError(b, listener.Close())
+	process := exec.CommandContext(b.Context(), *followExecutable, "gateway", "--network", networkPath, "--dir", b.TempDir(), "--listen", address)
 	require.NoError(b, process.Start())
 	g := connectGateway("http://"+address, nil)
 	for b.Loop() {
