@@ -194,12 +194,20 @@ func (t *Transaction) findBatchEvent(
 	return nil, nil
 }
 
-// EncodeProof returns the encoded lightclient.TransferProof of Outcome, or nil if that needs a version 1 block.
+// EncodeProof returns the encoded result of BuildProof, or nil.
 func (t *Transaction) EncodeProof() []byte {
+	if proof := t.BuildProof(); proof != nil {
+		return proof.Encode()
+	}
+	return nil
+}
+
+// BuildProof returns the proof of Outcome, or nil if that needs a version 1 block. Its byte slices are shared.
+func (t *Transaction) BuildProof() *lightclient.TransferProof {
 	if !t.inclusion.block.hasEntryTree || (t.outcome != nil && !t.outcome.block.hasEntryTree) {
 		return nil
 	}
 	inclusion := proofbuilder.Leaf{Trees: t.inclusion.trees, Index: t.location.inclusion.entryIndex}
 	payment := proofbuilder.Leaf{Trees: t.payment.getTrees(), Index: t.location.payment.entryIndex}
-	return proofbuilder.BuildTransferProof(inclusion, payment, t.outcome.getTrees()).Encode()
+	return proofbuilder.BuildTransferProof(inclusion, payment, t.outcome.getTrees())
 }

@@ -129,7 +129,7 @@ func (g *Gateway) FindTransaction(
 		if tracker.declined != nil {
 			tracker.decline = ledger.ProveDecline(ctx, tracker.declined)
 		}
-		if update = tracker.describeState(); err != nil || update.GetState() != stateUnknown {
+		if update = tracker.describeState().EncodeProof(); err != nil || update.GetState() != stateUnknown {
 			return update, coverage, err
 		}
 	}

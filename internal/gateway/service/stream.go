@@ -96,7 +96,7 @@ func (g *Gateway) StreamUpdates(ctx context.Context, query *proofrelayv1.WatchTr
 			if !isOpen {
 				return context.Cause(ctx)
 			}
-			err = send(update)
+			err = send(update.EncodeProof())
 		}
 		heartbeat.Reset(heartbeatInterval)
 	}

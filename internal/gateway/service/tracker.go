@@ -46,6 +46,16 @@ type Update struct {
 	Transaction *index.Transaction
 	// Decline is nil unless the destination declined the transfer.
 	Decline *protocol.Decline
+	// ProofParts stands for Proof until EncodeProof, so that a transport can replace its headers first.
+	ProofParts *lightclient.TransferProof
+}
+
+// EncodeProof sets Proof from ProofParts, if there are any, and returns u.
+func (u Update) EncodeProof() Update {
+	if u.ProofParts != nil {
+		u.Proof = u.ProofParts.Encode()
+	}
+	return u
 }
 
 // tracker holds what is known of one transaction.
@@ -185,7 +195,7 @@ func (t *tracker) describeState() Update {
 	update.Statements = t.attestations
 	update.Header = t.signingHeader
 	if update.Transaction = t.transaction; t.transaction != nil {
-		update.Proof = t.transaction.EncodeProof()
+		update.ProofParts = t.transaction.BuildProof()
 	}
 	if t.decline != nil {
 		update.Decline = t.decline.Decline

@@ -24,26 +24,21 @@ type headerSlots struct {
 	useCount uint64
 }
 
-// compactResponse replaces the headers of response by the indexes of their slots. It modifies response, its payload and
-// the tips or the evidence in that, but no byte slice.
-func (h *headerSlots) compactResponse(response *proofrelayv1.WalletResponse) {
+// compactResponse replaces the headers of response and of proof, which may be nil, by the indexes of their slots. It
+// modifies the messages that hold them, but no byte slice.
+func (h *headerSlots) compactResponse(response *proofrelayv1.WalletResponse, proof *lightclient.TransferProof) {
 	for _, tip := range response.GetTips().GetTips() {
 		h.replaceHeader(response, &tip.Header)
 	}
 	if balances := response.GetBalances(); balances != nil {
 		h.replaceHeader(response, &balances.Header)
 	}
-	update := response.GetUpdate()
-	if evidence := update.GetEvidence(); evidence != nil {
+	if evidence := response.GetUpdate().GetEvidence(); evidence != nil {
 		h.replaceHeader(response, &evidence.Header)
 	}
-	if len(update.GetProof()) == 0 {
-		return
-	}
-	if proof, err := lightclient.DecodeTransferProof(update.GetProof()); err == nil {
+	if proof != nil {
 		h.replaceHeader(response, &proof.Header)
 		h.replaceHeader(response, &proof.OutcomeHeader)
-		update.Proof = proof.Encode()
 	}
 }
 

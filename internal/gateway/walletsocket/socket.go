@@ -20,6 +20,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/apiserver/wsclose"
 	"github.com/proofrelay/proofrelay/internal/gateway/capacity"
 	"github.com/proofrelay/proofrelay/internal/gateway/service"
+	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -118,16 +119,19 @@ func (s *socket) sendResult(requestID uint32, response *proofrelayv1.WalletRespo
 	if err != nil {
 		response = s.describeError(err)
 	}
-	s.sendResponse(requestID, response, nil)
+	s.sendResponse(requestID, response, nil, nil)
 }
 
-// sendResponse releases lease, which may be nil, once response is written.
-func (s *socket) sendResponse(requestID uint32, response *proofrelayv1.WalletResponse, lease *capacity.Lease) {
+// sendResponse encodes proof into the update of response, and releases lease once that is written. Both may be nil.
+func (s *socket) sendResponse(requestID uint32, response *proofrelayv1.WalletResponse, proof *lightclient.TransferProof, lease *capacity.Lease) {
 	response.RequestId = requestID
 	if s.slots != nil {
 		s.sendMutex.Lock()
 		defer s.sendMutex.Unlock()
-		s.slots.compactResponse(response)
+		s.slots.compactResponse(response, proof)
+	}
+	if proof != nil {
+		response.GetUpdate().Proof = proof.Encode()
 	}
 	// Marshaling fails only for invalid UTF-8, which describeError and apiserver.ConvertRejection replace.
 	if s.usesJSON {

@@ -27,7 +27,7 @@ type watchSink struct {
 func (w *watchSink) SendUpdate(update service.Update) {
 	response := describeUpdate(update)
 	response.HasMore = true
-	w.socket.sendResponse(w.requestID, response, nil)
+	w.socket.sendResponse(w.requestID, response, update.ProofParts, nil)
 }
 
 func (w *watchSink) IsBacklogged() bool {
@@ -44,9 +44,9 @@ func (w *watchSink) Finish(update service.Update, err error) {
 	case errors.Is(err, errWatchCanceled):
 		w.lease.Release()
 	case err != nil:
-		s.sendResponse(w.requestID, s.describeError(err), w.lease)
+		s.sendResponse(w.requestID, s.describeError(err), nil, w.lease)
 	default:
-		s.sendResponse(w.requestID, describeUpdate(update), w.lease)
+		s.sendResponse(w.requestID, describeUpdate(update), update.ProofParts, w.lease)
 	}
 }
 
