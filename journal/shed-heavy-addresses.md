@@ -15,7 +15,8 @@ After 1 s with a long run queue, release 0.3.0 refused every new WebSocket, whoe
 | Keep the addresses of the latest 1,024 requests in a ring | Chosen. A request costs two atomic operations, and the ring is counted only during a backlog. |
 
 After 1 s of backlog, an address with 1/32 of the ring gets no new socket or watch, and the connections of one with a quarter pause for 100 ms after each request. Everyone else is refused
-only after 3 s in which such addresses made less than a quarter of the requests. The accept queue sheds handshakes throughout, as before, and is what protects a gateway from a crowd.
+only after 7 s in which such addresses made less than a quarter of the requests. That was 3 s at first, but at 10,000 wallets/s on one machine a block's results take longer.
+The accept queue sheds handshakes throughout, as before, and is what protects a gateway from a crowd.
 
 ## Result
 

@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -24,13 +25,14 @@ type conn struct {
 	loop *loop
 	// localAddress is that of the listener.
 	localAddress, remoteAddress net.Addr
+	// delegate is set by Detach, under the mutex.
+	delegate atomic.Pointer[net.Conn]
 
 	mutex sync.Mutex
 	// changed is broadcast after each event, change of a deadline and close.
 	changed sync.Cond
-	// descriptor is -1 once the connection is closed or detached. delegate is set by Detach.
+	// descriptor is -1 once the connection is closed or detached.
 	descriptor int
-	delegate   net.Conn
 	// events is 0 until the connection first has to wait.
 	events uint32
 	// isReadable is false only if the loop will report further input. hasEnded keeps it true, since the end of the
@@ -56,16 +58,18 @@ func (c *conn) StartTask(task func()) { c.loop.workers.startTask(task) }
 
 // NetConn returns nil until Detach.
 func (c *conn) NetConn() net.Conn {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.delegate
+	if delegate := c.delegate.Load(); delegate != nil {
+		return *delegate
+	}
+	return nil
 }
 
-func (c *conn) handleEvents(events uint32) {
+// handleEvents returns the task that the caller must run, if the events end the parking.
+func (c *conn) handleEvents(events uint32) (resume func()) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.descriptor < 0 {
-		return
+		return nil
 	}
 	c.hasEnded = c.hasEnded || events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0
 	if len(c.unsent) > 0 {
@@ -75,9 +79,10 @@ func (c *conn) handleEvents(events uint32) {
 	}
 	if c.hasEnded || events&unix.EPOLLIN != 0 {
 		c.isReadable = true
-		c.resumeReader()
+		resume, c.resume = c.resume, nil
 	}
 	c.changed.Broadcast()
+	return resume
 }
 
 func (c *conn) resumeReader() {
@@ -253,8 +258,8 @@ func (c *conn) SetWriteDeadline(deadline time.Time) error {
 func (c *conn) setDeadline(field *time.Time, deadline time.Time, setOnDelegate func(net.Conn, time.Time) error) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.delegate != nil {
-		return setOnDelegate(c.delegate, deadline)
+	if delegate := c.NetConn(); delegate != nil {
+		return setOnDelegate(delegate, deadline)
 	}
 	*field = deadline
 	c.changed.Broadcast()
@@ -272,7 +277,7 @@ func (c *conn) Control(use func(descriptor uintptr)) error {
 }
 
 // Detach clears the deadlines.
-func (c *conn) Detach() (err error) {
+func (c *conn) Detach() error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if err := c.waitUntilFlushed(); err != nil {
@@ -282,7 +287,10 @@ func (c *conn) Detach() (err error) {
 	file := os.NewFile(uintptr(c.descriptor), "tcp")
 	defer file.Close()
 	c.descriptor = -1
-	c.delegate, err = net.FileConn(file)
+	delegate, err := net.FileConn(file)
+	if err == nil {
+		c.delegate.Store(&delegate)
+	}
 	return err
 }
 

@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -46,6 +47,13 @@ func parkConnection(t *testing.T, parked Conn) <-chan struct{} {
 	resumed := make(chan struct{})
 	parked.Park(func() { close(resumed) })
 	return resumed
+}
+
+func parkIdleConnections(t *testing.T, listener net.Listener) {
+	for range minBatchedConnections {
+		_, idle := connectPair(t, listener)
+		parkConnection(t, idle)
+	}
 }
 
 // fillSendBuffer returns what it has written once the kernel accepts no more.
@@ -90,10 +98,9 @@ func TestParkedConnectionResumesForEachCause(t *testing.T) {
 
 func TestEndOfInputIsSeenAfterAShortRead(t *testing.T) {
 	listener := startListener(t, "127.0.0.1:0")
-	// This many connections also make the loop batch, so that data and end share an event.
-	for range 2 * minBatchedConnections {
-		_, idle := connectPair(t, listener)
-		parkConnection(t, idle)
+	// The loop then batches, so that data and end share an event.
+	parkIdleConnections(t, listener)
+	for range 20 {
 		clientSide, serverSide := connectPair(t, listener)
 		resumed := parkConnection(t, serverSide)
 		_, err := clientSide.Write([]byte("last"))
@@ -105,6 +112,30 @@ func TestEndOfInputIsSeenAfterAShortRead(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, "last", string(input))
 	}
+}
+
+func TestBlockedTasksDoNotHoldUpTheirBatch(t *testing.T) {
+	listener := startListener(t, "127.0.0.1:0")
+	parkIdleConnections(t, listener)
+	var started sync.WaitGroup
+	clientSides := make([]net.Conn, tasksPerWorker)
+	for index := range clientSides {
+		clientSide, serverSide := connectPair(t, listener)
+		clientSides[index] = clientSide
+		serverSide.SetNonblocking(true)
+		_, err := serverSide.Read(make([]byte, 1))
+		require.ErrorIs(t, err, ErrWouldBlock)
+		started.Add(1)
+		serverSide.Park(func() {
+			started.Done()
+			started.Wait()
+		})
+	}
+	for _, clientSide := range clientSides {
+		_, err := clientSide.Write([]byte{1})
+		require.NoError(t, err)
+	}
+	started.Wait()
 }
 
 func TestChangedDeadlineEndsABlockedRead(t *testing.T) {

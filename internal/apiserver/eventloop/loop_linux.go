@@ -15,11 +15,15 @@ import (
 )
 
 const (
-	// batchInterval lets events accumulate, so that one wake-up of a thread serves several connections. It applies from
-	// minBatchedConnections on, since a few clients gain nothing from it.
-	batchInterval         = 2 * time.Millisecond
-	minBatchedConnections = 64
-	maxBatchLength        = 128
+	// The loop sleeps between polls, so that one wake-up of a thread serves several connections. It sleeps for
+	// intervalPerConnection times their number, up to maxBatchInterval, and not at all below minBatchedConnections,
+	// since a few clients gain nothing from it.
+	intervalPerConnection = 4 * time.Microsecond
+	maxBatchInterval      = 6 * time.Millisecond
+	minBatchedConnections = 256
+	maxBatchLength        = 256
+	// tasksPerWorker messages take about a millisecond.
+	tasksPerWorker = 32
 
 	readEvents = unix.EPOLLIN | unix.EPOLLRDHUP | unix.EPOLLET
 )
@@ -89,16 +93,25 @@ func (l *loop) run() {
 		return len(events) > 0
 	}
 	for alarm.Read(pollOrArmAlarm) == nil {
-		if connectionCount := l.deliverEvents(events); connectionCount >= minBatchedConnections && len(events) < maxBatchLength {
-			time.Sleep(batchInterval)
-		} else {
+		tasks, connectionCount := l.deliverEvents(events)
+		batch := &taskBatch{tasks: tasks}
+		if connectionCount < minBatchedConnections || len(events) == maxBatchLength {
+			batch.startRemaining(&l.workers)
 			runtime.Gosched()
+			continue
 		}
+		for range (len(tasks) + tasksPerWorker - 1) / tasksPerWorker {
+			l.workers.startTask(batch.runTasks)
+		}
+		time.Sleep(min(time.Duration(connectionCount)*intervalPerConnection, maxBatchInterval))
+		// A task that blocks delays the others by one interval at most.
+		batch.startRemaining(&l.workers)
 	}
 }
 
-// deliverEvents may give a closed connection's event to the next one with its descriptor, which then finds no input.
-func (l *loop) deliverEvents(events []unix.EpollEvent) (connectionCount int) {
+// deliverEvents returns the tasks of the parked connections that have input. It may give a closed connection's event to
+// the next one with its descriptor, which then finds no input.
+func (l *loop) deliverEvents(events []unix.EpollEvent) (tasks []func(), connectionCount int) {
 	var targets [maxBatchLength]*conn
 	l.mutex.Lock()
 	for index, event := range events {
@@ -106,12 +119,16 @@ func (l *loop) deliverEvents(events []unix.EpollEvent) (connectionCount int) {
 	}
 	connectionCount = len(l.connections)
 	l.mutex.Unlock()
+	tasks = make([]func(), 0, len(events))
 	for index, event := range events {
-		if targets[index] != nil {
-			targets[index].handleEvents(event.Events)
+		if targets[index] == nil {
+			continue
+		}
+		if resume := targets[index].handleEvents(event.Events); resume != nil {
+			tasks = append(tasks, resume)
 		}
 	}
-	return connectionCount
+	return tasks, connectionCount
 }
 
 // setEvents registers c, or changes its events. It needs the mutex of c.

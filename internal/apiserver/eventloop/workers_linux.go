@@ -1,6 +1,9 @@
 package eventloop
 
-import "sync"
+import (
+	"sync"
+	"sync/atomic"
+)
 
 // maxIdleWorkers covers the TLS handshakes that wait for their clients, at 2,500 per second and a round trip of 100 ms.
 const maxIdleWorkers = 256
@@ -53,4 +56,31 @@ func (p *workerPool) close() {
 	}
 	p.idle = nil
 	p.isClosed = true
+}
+
+// taskBatch holds the tasks of one poll. A few workers run them in turn, since each further one would wake a thread.
+type taskBatch struct {
+	tasks      []func()
+	takenCount atomic.Int32
+}
+
+// takeTask returns nil once every task is taken.
+func (b *taskBatch) takeTask() func() {
+	if count := int(b.takenCount.Add(1)); count <= len(b.tasks) {
+		return b.tasks[count-1]
+	}
+	return nil
+}
+
+func (b *taskBatch) runTasks() {
+	for task := b.takeTask(); task != nil; task = b.takeTask() {
+		task()
+	}
+}
+
+// startRemaining gives each task that is not taken yet a worker of its own.
+func (b *taskBatch) startRemaining(workers *workerPool) {
+	for task := b.takeTask(); task != nil; task = b.takeTask() {
+		workers.startTask(task)
+	}
 }

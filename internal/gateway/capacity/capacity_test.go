@@ -111,8 +111,8 @@ func TestBacklogRefusesItsCauseFirstAndOthersOnlyIfItLasts(t *testing.T) {
 		duration        time.Duration
 		expectedRefused [2]bool
 	}{
-		"burst of a block":     {duration: 2500 * time.Millisecond},
-		"crowd":                {duration: 3100 * time.Millisecond, expectedRefused: [2]bool{true, true}},
+		"burst of a block":     {duration: 6900 * time.Millisecond},
+		"crowd":                {duration: 7100 * time.Millisecond, expectedRefused: [2]bool{true, true}},
 		"burst of one address": {heavyAddress: getAddress(0), duration: 900 * time.Millisecond},
 		"flood of one address": {heavyAddress: getAddress(0), duration: time.Minute, expectedRefused: [2]bool{true, false}},
 	} {

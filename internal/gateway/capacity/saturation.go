@@ -21,7 +21,7 @@ const (
 	// After saturatedDuration of backlog, the heavy addresses are shed. Everyone is refused after overloadedDuration of
 	// a backlog that they do not explain, which exceeds the burst that a block causes at a sustainable rate.
 	saturatedDuration  = time.Second
-	overloadedDuration = 3 * time.Second
+	overloadedDuration = 7 * time.Second
 	// shortageDuration is when bulk work is refused, so that no wallet has to be.
 	shortageDuration = saturatedDuration / 2
 )
