@@ -50,7 +50,7 @@ next round early still waits for the proposal.
 ## Measurements
 
 On 12 cores of a shared machine, `degraded_validators` had a p99 of 14.03 s with two slow disks and 14.65 s with one in every quorum. The p99 from a Kestrel slot to its
-commit was 0.93 s. That is one run, with the syncs and the early rounds together. Their separate gains were not measured. The figures before the change are from another machine.
+commit was 0.93 s. A second run had 14.10 s, 14.62 s and 1.18 s. Both had the fewer syncs and the early rounds together. Their separate gains were not measured. The figures before the change are from another machine.
 
 `site_cut_off`, with the batching client instead of wallets, had a p99 of 14.99 s around the cut and 14.26 s after it, and a maximum of 17.3 s.
 

@@ -129,5 +129,9 @@ func TestOnlyPeerWithDataNeedsATrustedHeader(t *testing.T) {
 	wiped[2].options.TrustedHeader, err = catchup.ParseHeaderID(trusted.String())
 	require.NoError(t, err)
 	startNodes(wiped[2])
-	waitForHeight(c.nodes[0].getHeight(), wiped...)
+	// The ledger stays halted, so readiness lapses after some seconds. A signing decision also follows a confirmed tip.
+	for _, node := range wiped {
+		waitForLog(node, "signer: ")
+		require.Equal(t, c.nodes[0].getHeight(), node.getHeight())
+	}
 }
