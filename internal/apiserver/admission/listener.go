@@ -17,7 +17,10 @@ import (
 const (
 	// MaxQueuedConnections is the number of descriptors that a shedding listener needs beyond Limits.MaxConnections.
 	MaxQueuedConnections = 512
-	// maxQueueDelay outlasts the burst of work that a block causes at a sustainable load.
+	// A connection may wait for maxBurstDelay, which is below the SDKs' timeout, during the burst of work that a block
+	// causes. Once the queue has not been empty for maxBurstDuration, that is an overload, and maxQueueDelay applies.
+	maxBurstDelay           = 4 * time.Second
+	maxBurstDuration        = 6 * time.Second
 	maxQueueDelay           = 500 * time.Millisecond
 	maxPreferredConnections = 4
 	// maxRefusedConnections fits the descriptors that a gateway reserves.
@@ -53,6 +56,8 @@ type sheddingListener struct {
 	// maxPreferredConnections, which are served last and closed first.
 	queues        [2][]queuedConnection
 	addressCounts map[netip.Addr]int
+	// backlogStart is when the queues were last empty.
+	backlogStart time.Time
 	// refused has the shed connections of proxies, which are served first.
 	refused []net.Conn
 }
@@ -64,9 +69,9 @@ type refusedConnection struct{ net.Conn }
 func (c *refusedConnection) NetConn() net.Conn { return c.Conn }
 
 type queuedConnection struct {
-	socket   net.Conn
-	address  netip.Addr
-	deadline time.Time
+	socket      net.Conn
+	address     netip.Addr
+	arrivalTime time.Time
 }
 
 // NewSheddingListener returns a listener that closes the connections for which CPU time or the network is short, and
@@ -126,11 +131,15 @@ func (l *sheddingListener) enqueueConnection(socket net.Conn) {
 		l.shedConnection(socket)
 		return
 	}
+	now := time.Now()
+	if len(l.addressCounts) == 0 {
+		l.backlogStart = now
+	}
 	queue := &l.queues[0]
 	if l.addressCounts[address]++; l.addressCounts[address] > maxPreferredConnections {
 		queue = &l.queues[1]
 	}
-	*queue = append(*queue, queuedConnection{socket: socket, address: address, deadline: time.Now().Add(maxQueueDelay)})
+	*queue = append(*queue, queuedConnection{socket: socket, address: address, arrivalTime: now})
 	l.signalArrival()
 }
 
@@ -172,8 +181,12 @@ func (l *sheddingListener) trimQueue(maxLength int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now := time.Now()
+	maxDelay := maxBurstDelay
+	if now.Sub(l.backlogStart) > maxBurstDuration {
+		maxDelay = maxQueueDelay
+	}
 	for _, queue := range []*[]queuedConnection{&l.queues[1], &l.queues[0]} {
-		for len(*queue) > 0 && (len(l.queues[0])+len(l.queues[1]) > maxLength || now.After((*queue)[0].deadline)) {
+		for len(*queue) > 0 && (len(l.queues[0])+len(l.queues[1]) > maxLength || now.Sub((*queue)[0].arrivalTime) > maxDelay) {
 			l.shedConnection(l.removeConnection(queue, 0))
 			l.queueRefusals.Inc()
 		}

@@ -56,7 +56,7 @@ func TestSheddingListenerServesTheNewestAndClosesWhatItCannotServe(t *testing.T)
 		require.True(t, connectFrom("192.0.2.1").isClosed.Load(), "the filter refuses this address")
 
 		expired := connectFrom("127.0.0.1")
-		time.Sleep(maxQueueDelay + time.Millisecond)
+		time.Sleep(maxBurstDelay + time.Millisecond)
 		wallet := connectFrom("127.0.0.2")
 		require.True(t, expired.isClosed.Load())
 		var flood []*fakeSocket
@@ -78,6 +78,32 @@ func TestSheddingListenerServesTheNewestAndClosesWhatItCannotServe(t *testing.T)
 	})
 }
 
+func TestQueueWaitsOutABurstButNotAnOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := fakeListener{sockets: make(chan net.Conn)}
+		listener := NewController(DefaultLimits, nil).NewSheddingListener(source, netip.Addr.IsLoopback)
+		defer listener.Close()
+		var sockets []*fakeSocket
+		countWaitingAfter := func(duration time.Duration) (waitingCount int) {
+			const interval = 300 * time.Millisecond
+			for range duration / interval {
+				time.Sleep(interval)
+				sockets = append(sockets, &fakeSocket{address: netip.MustParseAddr("127.0.0.1")})
+				source.sockets <- sockets[len(sockets)-1]
+				synctest.Wait()
+			}
+			for _, socket := range sockets {
+				if !socket.isClosed.Load() {
+					waitingCount++
+				}
+			}
+			return waitingCount
+		}
+		require.Equal(t, 13, countWaitingAfter(maxBurstDelay), "none is closed")
+		require.Equal(t, 2, countWaitingAfter(maxBurstDelay))
+	})
+}
+
 func TestShedConnectionOfAProxyGetsStatus429Once(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		limits := DefaultLimits
@@ -89,7 +115,7 @@ func TestShedConnectionOfAProxyGetsStatus429Once(t *testing.T) {
 		defer listener.Close()
 		expired := &fakeSocket{address: netip.MustParseAddr("127.0.0.1")}
 		source.sockets <- expired
-		time.Sleep(maxQueueDelay + time.Millisecond)
+		time.Sleep(maxBurstDelay + time.Millisecond)
 		source.sockets <- &fakeSocket{address: expired.address}
 		synctest.Wait()
 
