@@ -58,3 +58,19 @@ Go's default is X25519 with ML-KEM-768, which protects recorded traffic against 
 | X25519 | 382, 339, 355 | 561, 490, 527 | 955 |
 
 The hybrid exchange stays the default. It costs a new wallet about 170 µs at the gateway, 280 µs in the SDK and 2.3 kB. Session tickets cannot help a wallet's first connection.
+
+## Fewer threads
+
+At 5,000 wallets/s on twelve gateways and 32 cores, the scheduler was still 11% of a gateway's profile. Four gateways on 12 cores then served 2,660 online and 660 new wallets/s, in one run each.
+The validators did not change, and took 220, 217 and 217 µs per transfer.
+
+| Change | Gateway CPU per transfer | Scheduler's share |
+|---|---|---|
+| A worker for each message, every 2 ms | 521 µs | 7.6% |
+| One worker per 32 messages, and up to 6 ms between polls | 472 µs | 5.1% |
+| Also `GOMAXPROCS` of 3 instead of 12 | 447 µs | 5.2% |
+
+A task that has not started after one interval gets its own worker, so one that blocks delays the others by 6 ms at most. The harness now divides the cores among the gateways of one machine. That is a gain of the
+configuration, mostly in the collector, and not of the product.
+
+The last run also had two changes to the wallets that were not kept, since together they saved 1%: `GOGC` of 400 instead of 200, and a larger frame in the SDK's idle reader, which was meant to keep its stack from shrinking.

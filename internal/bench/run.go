@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"runtime"
 
 	"golang.org/x/sync/errgroup"
 
@@ -75,6 +76,7 @@ func runDevnet(ctx context.Context, plan *Plan, layout deployment.Options) (resu
 	if err = errors.Join(err, deployment.ReserveCores(network.Processes, plan.Scenario.GatewayCores)); err != nil {
 		return nil, err
 	}
+	deployment.ShareThreads(network.ListProcesses(devnet.RoleGateway), runtime.GOMAXPROCS(0))
 	slog.Info("starting the devnet", "directory", network.Directory, "processes", len(network.Processes), "base_port", layout.BasePort, "seed", plan.Seed)
 	network.ExitWithParent = true
 	defer func() { err = errors.Join(err, killProcesses(network)) }()
