@@ -3,7 +3,7 @@
 import { hasCause, LagError, OverloadError } from "./errors.ts";
 import { sleep } from "./timers.ts";
 
-const MIN_BACKOFF_MS = 250;
+export const MIN_BACKOFF_MS = 250;
 /** Suits endpoints that are down or behind. A retry costs them little, and the caller notices their recovery soon. */
 export const MAX_OUTAGE_BACKOFF_MS = 1000;
 /** Suits endpoints that are slow or refuse work, which every retry prolongs. */

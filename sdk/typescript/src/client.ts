@@ -1,3 +1,5 @@
+import { mapConcurrently, submitTransactions } from "./bulk.ts";
+import { type Checkpoint, CHECKPOINT_VERSION } from "./checkpoint.ts";
 import { requireValid } from "./codec.ts";
 import { checkInbound } from "./decline.ts";
 import { DepositFollower, type DepositPage, type FollowOptions } from "./deposits.ts";
@@ -5,10 +7,12 @@ import { Endpoint } from "./endpoint.ts";
 import { EndpointPool } from "./endpoints.ts";
 import { PaymentConflictError, RejectionError, sanitizeText, UnavailableError } from "./errors.ts";
 import { type FeeOptions, selectDefaultFee } from "./fee.ts";
+import { keepSocketOpen } from "./keepalive.ts";
 import { formatAddress, getAddress, parseAddress, type Signer } from "./keys.ts";
 import { Ledger } from "./ledger.ts";
 import { Lookup } from "./lookup.ts";
 import { type Network, parseGatewayOperators, parseUrls, selectRoute } from "./network.ts";
+import { Operators } from "./operators.ts";
 import { completePayment } from "./pay.ts";
 import { derivePaymentId } from "./payment-id.ts";
 import { findPayment, getPaymentStatus, type Intent, type LedgerPair, PaymentWaiter } from "./payment-wait.ts";
@@ -23,6 +27,8 @@ import { checkWaitOptions, Waiter, type WaitOptions } from "./wait.ts";
 
 const DEFAULT_VALIDITY_MS = 120_000;
 const DEFAULT_TIMEOUT_MS = 600_000;
+/** The queries of one getStatuses call that run at once. */
+const MAX_CONCURRENT_QUERIES = 64;
 
 export interface ClientOptions {
   /**
@@ -97,6 +103,7 @@ type TransactionReference = Pick<SignedTransaction, "encoded"> | { ledgerId: str
 export class Client {
   readonly #network: Network;
   readonly #ledgers: Ledger[];
+  readonly #hasSockets: boolean;
 
   constructor(network: Network, { useValidators, fetch, WebSocket }: ClientOptions = {}) {
     const transports = { fetch: fetch ?? globalThis.fetch, WebSocket: WebSocket ?? (fetch ? undefined : globalThis.WebSocket) };
@@ -105,12 +112,33 @@ export class Client {
     if (gateways.length === 0) throw new RejectionError("invalid_field", "the network file lists no gateways");
     useValidators ??= operators.length < 2 || !("location" in globalThis);
     this.#network = network;
+    this.#hasSockets = !!transports.WebSocket;
+    const operatorKeys = Operators.create(network);
     this.#ledgers = network.ledgers.map((config) => {
       const urls = parseUrls("endpoints", useValidators ? config.endpoints : []);
       const validators = urls.map((url, index) => new Endpoint(url, { isOperator: false, index }, transports));
       const roster = { validatorCount: urls.length, operatorCount: operators.length, hasSingleMember: config.validators.length === 1 };
-      return new Ledger(config, new EndpointPool(config.id, gateways, validators, roster));
+      return new Ledger(config, new EndpointPool(config.id, gateways, validators, roster), operatorKeys);
     });
+  }
+
+  /**
+   * Keeps a socket to one gateway open until signal aborts, and then resolves. Payments in that time need no handshake.
+   * A lost socket is replaced, at another gateway if there is one. Without this call, an idle socket closes after 2 s.
+   */
+  async stayOnline({ signal }: Required<CallOptions>): Promise<void> {
+    if (!this.#hasSockets) throw new RejectionError("invalid_field", "stayOnline needs a global WebSocket or the option WebSocket");
+    await keepSocketOpen(this.#ledgers[0].pool, signal);
+  }
+
+  /** Returns the validator sets at the verified tips of both ledgers, for importCheckpoint. */
+  async exportCheckpoint({ signal }: CallOptions = {}): Promise<Checkpoint> {
+    const entries = this.#ledgers.map(async (ledger) => {
+      const { height, setChainHash, validators } = await ledger.getCheckpoint(signal);
+      const members = validators.toSorted((first, second) => (first.publicKey < second.publicKey ? -1 : 1)).map(({ publicKey, power }) => ({ public_key: publicKey, power: Number(power) }));
+      return [ledger.id, { height: Number(height), set_chain_hash: setChainHash, validators: members }] as const;
+    });
+    return { version: CHECKPOINT_VERSION, network_id: this.#network.ledgers[0].networkId, ledgers: Object.fromEntries(await Promise.all(entries)) };
   }
 
   /**
@@ -145,7 +173,7 @@ export class Client {
       { signal, onlyGateway },
     );
     const lastIndex = Math.max(...value.keys());
-    if (lastIndex >= ledger.denoms.length) await ledger.getTip({ signal });
+    await ledger.loadDenoms(lastIndex + 1, onlyGateway, signal);
     requireValid(lastIndex < ledger.denoms.length, `denom index ${lastIndex} is not among the denoms of ${ledgerId}`);
     return { height, amounts: new Map([...value].map(([denomIndex, amount]) => [ledger.denoms[denomIndex].name, amount])) };
   }
@@ -244,15 +272,35 @@ export class Client {
 
   /** Returns the most advanced state that the endpoints prove. `unknown` does not mean that the transaction failed. */
   async getStatus(transaction: TransactionReference, { signal }: CallOptions = {}): Promise<Status> {
-    const [ledgers, target] = this.#parseReference(transaction);
-    return hasPaymentId(target) ? getPaymentStatus(ledgers, target, signal) : new Lookup(ledgers, target).getStatus(signal);
+    return queryStatus(this.#parseReference(transaction), signal, false);
+  }
+
+  /** Returns what getStatus gives for each of transactions, in their order. It fails if one of those queries does. */
+  async getStatuses(transactions: readonly TransactionReference[], { signal }: CallOptions = {}): Promise<Status[]> {
+    const options = { maxConcurrency: MAX_CONCURRENT_QUERIES, signal };
+    return mapConcurrently(transactions, options, (transaction, querySignal) => queryStatus(this.#parseReference(transaction), querySignal, true));
+  }
+
+  /**
+   * Submits transactions of either ledger, up to 4,096 per request, and does not wait. It returns, in their order, undefined
+   * for each accepted one and a quorum's rejection for each other. No result is final: an accepted transaction can be lost,
+   * and a rejected one can execute until it expires. Submitting the same bytes again never pays twice.
+   */
+  async submitTransactions(transactions: readonly Pick<SignedTransaction, "encoded">[], { signal }: CallOptions = {}): Promise<(RejectionError | undefined)[]> {
+    const decoded = transactions.map(({ encoded }) => decodeTransaction(this.#network, encoded));
+    const submitToLedger = async (ledger: Ledger) => {
+      const encoded = decoded.filter(({ ledgerId }) => ledgerId === ledger.id).map((transaction) => transaction.encoded);
+      return [ledger.id, (await submitTransactions(ledger, encoded, signal)).values()] as const;
+    };
+    const resultsByLedger = new Map(await Promise.all(this.#ledgers.map(submitToLedger)));
+    return decoded.map(({ ledgerId }) => resultsByLedger.get(ledgerId)?.next().value);
   }
 
   #runWait(reference: TransactionReference, options: WaitOptions, isSubmitting: boolean): Promise<Status> {
     checkWaitOptions(options);
     const [ledgers, target] = this.#parseReference(reference);
     if (hasPaymentId(target)) return new PaymentWaiter(ledgers, target, options).followTransaction(target, isSubmitting);
-    return new Waiter(new Lookup(ledgers, target), options, isSubmitting && typeof target !== "string" ? target.encoded : undefined).run();
+    return new Waiter(new Lookup(ledgers, target), options, { encoded: isSubmitting && typeof target !== "string" ? target.encoded : undefined }).run();
   }
 
   #parseReference(reference: TransactionReference): [LedgerPair, SignedTransaction | string] {
@@ -264,6 +312,10 @@ export class Client {
     if (!/^[0-9a-f]{64}$/.test(id)) throw new RejectionError("invalid_field", `id is "${sanitizeText(id)}", expected 64 hexadecimal digits`);
     return [selectRoute(this.#ledgers, reference.ledgerId), id];
   }
+}
+
+function queryStatus([ledgers, target]: [LedgerPair, SignedTransaction | string], signal: AbortSignal | undefined, isBulk: boolean): Promise<Status> {
+  return hasPaymentId(target) ? getPaymentStatus(ledgers, target, signal, isBulk) : new Lookup(ledgers, target, isBulk).getStatus(signal);
 }
 
 function hasPaymentId(target: SignedTransaction | string): target is SignedTransaction & Intent {

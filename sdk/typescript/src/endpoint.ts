@@ -1,25 +1,37 @@
 // The unverified requests to one gateway or validator.
 
-import { separateCredentials } from "./credentials.ts";
 import { base64 } from "@scure/base";
-import { LagError } from "./errors.ts";
-import { NoSocketError, WalletSocket, type WebSocketClass } from "./socket.ts";
+import { MAX_HEADER_SIZE } from "./codec.ts";
+import { separateCredentials } from "./credentials.ts";
+import { LagError, OverloadError } from "./errors.ts";
+import { NoSocketError, type Update, WalletSocket, type WebSocketClass } from "./socket.ts";
 import { PARAMETERS_KEY } from "./state.ts";
 import { runWithTimeout } from "./timers.ts";
 import { callStream, callUnary, type Fields, parseFields, parseList, parseUint, REQUEST_TIMEOUT_MS, type RequestOptions } from "./transport.ts";
 import type { Party } from "./trust.ts";
 
-/** How long HTTP replaces a socket that did not open. */
+/** How long HTTP replaces a socket that is not usable. */
 const NO_SOCKET_LIFETIME_MS = 60_000;
 /** How long an endpoint may take to index a block that another one has just proven. */
 const INDEX_WAIT_MS = 3000;
+/** The longest with which a wallet leaves a silent gateway within 5 s of a slot. */
+const PING_TIMEOUT_MS = 3000;
+/** Lets the waits of one block share a ping. */
+const MAX_PING_AGE_MS = 1000;
+const MAX_CHANGES_PER_PAGE = 64;
 
 export interface Transports {
   fetch: typeof fetch;
   WebSocket?: WebSocketClass;
 }
 
-let demotionCount = 0;
+/** An unverified GetTipsResponse. */
+export interface TipsAnswer {
+  requestTime: number;
+  response: Promise<Fields>;
+}
+
+let rankChangeCount = 0;
 
 /** A gateway, which serves both ledgers, or a validator of one. */
 export class Endpoint {
@@ -36,7 +48,9 @@ export class Endpoint {
   readonly #WebSocket?: WebSocketClass;
   #socket?: WalletSocket;
   #noSocketUntil = -Infinity;
-  #tips?: { requestTime: number; response: Promise<Fields> };
+  /** The latest answers with proofs, and with confirmations in their place. */
+  readonly #tips: { proven?: TipsAnswer; confirmed?: TipsAnswer } = {};
+  #ping?: { startTime: number; hasResponded: Promise<boolean> };
 
   constructor(url: string, party: Party, transports: Transports) {
     const { baseUrl, authorization } = separateCredentials(url);
@@ -56,7 +70,12 @@ export class Endpoint {
   }
 
   demote(): void {
-    this.rank = ++demotionCount;
+    this.rank = ++rankChangeCount;
+  }
+
+  /** Makes later requests use the connection of an endpoint that has proven useful. */
+  prefer(): void {
+    this.rank = -++rankChangeCount;
   }
 
   callLedger(ledgerId: string, method: string, request: Fields, options: Omit<RequestOptions, "fetch"> = {}): Promise<Fields> {
@@ -69,7 +88,7 @@ export class Endpoint {
   }
 
   /** Yields the updates of a watch, which has no timeout. */
-  async *watchTransaction(request: Fields, signal: AbortSignal): AsyncGenerator<Fields> {
+  async *watchTransaction(request: Fields, signal: AbortSignal): AsyncGenerator<Update> {
     try {
       for await (const { update } of this.#getSocket().streamResponses({ watch: request }, signal)) yield parseFields(update);
     } catch (error) {
@@ -92,9 +111,47 @@ export class Endpoint {
     return this.#callSocket({ submit: { ledgerId, transaction } }, "submitResult", callHttp, signal);
   }
 
-  /** Returns the height that a gateway claims to have. */
-  async getHeight(ledgerId: string, signal: AbortSignal): Promise<bigint> {
-    return parseUint(findTip(await this.#getTips({ omitProofs: true }, signal), ledgerId).height);
+  /** Returns the first state of a watch on the socket, which costs less than an HTTP request. It is empty without a socket. */
+  async peekTransaction(request: Fields, signal: AbortSignal): Promise<Update> {
+    try {
+      return await runWithTimeout(REQUEST_TIMEOUT_MS, signal, async (requestSignal) => {
+        for await (const { update } of this.#getSocket().streamResponses({ watch: { ...request, explainAfterMs: 0 } }, requestSignal)) return parseFields(update);
+        return {};
+      });
+    } catch (error) {
+      if (error instanceof NoSocketError) this.#suspendSocket();
+      else if (signal.aborted || error instanceof OverloadError) throw error;
+      return {};
+    }
+  }
+
+  /** Reports whether a gateway responds in any way within PING_TIMEOUT_MS. */
+  ping(): Promise<boolean> {
+    if (!this.#ping || Math.abs(Date.now() - this.#ping.startTime) >= MAX_PING_AGE_MS) {
+      const sendPing = (signal: AbortSignal) => this.getTips({ omitProofs: true }, signal).then(() => true, () => !signal.aborted);
+      this.#ping = { startTime: Date.now(), hasResponded: runWithTimeout(PING_TIMEOUT_MS, undefined, sendPing) };
+    }
+    return this.#ping.hasResponded;
+  }
+
+  /** Opens the socket of a gateway or tests it, and then keeps it open for durationMs. It throws if either fails. */
+  async holdSocket(durationMs: number, signal: AbortSignal): Promise<void> {
+    await this.getTips({ omitProofs: true }, signal);
+    await this.#getSocket().holdOpen(durationMs, signal);
+  }
+
+  /** Returns the GetTipsResponse to a challenge without a transaction. */
+  sendChallenge(challenge: Uint8Array, timeoutMs: number): Promise<Fields> {
+    return runWithTimeout(timeoutMs, undefined, (signal) => this.getTips({ omitProofs: true, challenge: base64.encode(challenge) }, signal));
+  }
+
+  /** Returns the next page of unverified set changes, in base64. The last page is empty. */
+  async listSetChanges(ledgerId: string, height: bigint, signal: AbortSignal): Promise<unknown[]> {
+    const afterHeight = String(height);
+    const callHttp = () => this.callLedger(ledgerId, "ListValidatorSetChanges", { afterHeight }, { signal, maxSize: 1.5 * MAX_CHANGES_PER_PAGE * MAX_HEADER_SIZE });
+    // A client without an open socket already has an HTTP connection.
+    const page = await (this.#socket?.isOpen ? this.#callSocket({ listSetChanges: { ledgerId, afterHeight } }, "setChanges", callHttp, signal) : callHttp());
+    return parseList(page.headers, MAX_CHANGES_PER_PAGE);
   }
 
   /** Reports whether the endpoint claims to have the block of height, at once or after INDEX_WAIT_MS. */
@@ -108,11 +165,15 @@ export class Endpoint {
     return parseUint((await this.callLedger(ledgerId, "GetStatus", {}, { signal })).earliestHeight);
   }
 
-  #getTips(request: Fields, signal?: AbortSignal): Promise<Fields> {
+  getTips(request: Fields, signal?: AbortSignal): Promise<Fields> {
     return this.#callSocket({ getTips: request }, "tips", () => this.callGateway("GetTips", request, signal), signal);
   }
 
   #getSocket(): WalletSocket {
+    if (this.#socket?.isIncompatible) {
+      this.#socket = undefined;
+      this.#suspendSocket();
+    }
     if (!this.#WebSocket || Date.now() < this.#noSocketUntil) throw new NoSocketError();
     if (!this.#socket || this.#socket.isClosed) this.#socket = new WalletSocket(this.#socketUrl, this.#WebSocket);
     return this.#socket;
@@ -131,30 +192,45 @@ export class Endpoint {
     }
     const response = await callHttp();
     // Only now is it clear that the gateway is neither down nor overloaded.
-    if (Date.now() >= this.#noSocketUntil) this.#noSocketUntil = Date.now() + NO_SOCKET_LIFETIME_MS;
+    this.#suspendSocket();
     return response;
+  }
+
+  #suspendSocket(): void {
+    if (Date.now() >= this.#noSocketUntil) this.#noSocketUntil = Date.now() + NO_SOCKET_LIFETIME_MS;
   }
 
   /** Returns an unverified LedgerTip that was requested at most maxAgeMs ago. One request to a gateway serves both ledgers. */
   async getTip(ledgerId: string, maxAgeMs: number): Promise<Fields & { requestTimeMs: number }> {
-    // Unlike performance.now, Date.now advances while the device is suspended.
-    if (!this.#tips || Math.abs(Date.now() - this.#tips.requestTime) >= maxAgeMs) {
-      const response = this.isGateway ? this.#getTips({}) : this.callLedger(ledgerId, "GetStateProof", { key: base64.encode(PARAMETERS_KEY) });
-      this.#tips = { requestTime: Date.now(), response };
-    }
+    const request = () => (this.isGateway ? this.getTips({}) : this.callLedger(ledgerId, "GetStateProof", { key: base64.encode(PARAMETERS_KEY) }));
+    const answer = this.#shareTips("proven", maxAgeMs, request);
+    const requestTimeMs = answer.requestTime;
+    const response = await answer.response;
+    if (!this.isGateway) return { header: response.header, parameters: response.value, parametersProof: response.proof, feeClass: response.feeClass, requestTimeMs };
     try {
-      const requestTimeMs = this.#tips.requestTime;
-      const response = await this.#tips.response;
-      if (!this.isGateway) return { header: response.header, parameters: response.value, parametersProof: response.proof, feeClass: response.feeClass, requestTimeMs };
       return { ...findTip(response, ledgerId), requestTimeMs };
     } catch (error) {
-      this.#tips = undefined;
+      this.#tips.proven = undefined;
       throw error;
     }
   }
+
+  /** Returns a gateway's answer of at most maxAgeMs ago, in which other operators' confirmations may replace the proofs. */
+  getConfirmedTips(maxAgeMs: number): TipsAnswer {
+    return this.#shareTips("confirmed", maxAgeMs, () => this.getTips({ acceptConfirmations: true }));
+  }
+
+  #shareTips(kind: "proven" | "confirmed", maxAgeMs: number, request: () => Promise<Fields>): TipsAnswer {
+    const known = this.#tips[kind];
+    // Unlike performance.now, Date.now advances while the device is suspended.
+    if (known && Math.abs(Date.now() - known.requestTime) < maxAgeMs) return known;
+    const answer = { requestTime: Date.now(), response: request() };
+    answer.response.catch(() => (this.#tips[kind] = undefined));
+    return (this.#tips[kind] = answer);
+  }
 }
 
-function findTip(response: Fields, ledgerId: string): Fields {
+export function findTip(response: Fields, ledgerId: string): Fields {
   const tip = parseList(response.tips, 2).map((entry) => parseFields(entry)).find((entry) => entry.ledgerId === ledgerId);
   if (tip) return tip;
   throw new LagError(`the gateway is not current on ${ledgerId}`);

@@ -3,7 +3,7 @@
 import { Backoff, MAX_OVERLOAD_BACKOFF_MS, RetryBudget, type RetryOptions, retryQuery } from "./backoff.ts";
 import type { Endpoint } from "./endpoint.ts";
 import { hasCause, OverloadError, toError, UnavailableError } from "./errors.ts";
-import { onAbort } from "./timers.ts";
+import { CANCELLATION, onAbort } from "./timers.ts";
 import { computeQuorumSize, isQuorum, type Roster } from "./trust.ts";
 
 /** After this long without enough answers, one more endpoint is asked. */
@@ -180,9 +180,9 @@ export class EndpointPool {
     } finally {
       clearTimeout(hedgeTimer);
       clearTimeout(retryTimer);
-      retryController.abort();
+      retryController.abort(CANCELLATION);
       removeListener();
-      inFlight.forEach((controller) => controller.abort());
+      inFlight.forEach((controller) => controller.abort(CANCELLATION));
     }
   }
 }

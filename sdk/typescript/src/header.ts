@@ -3,10 +3,12 @@
 import { concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 import { computeHash, decodeWhole, encodeBytes, MAX_HEADER_SIZE, PUBLIC_KEY_SIZE, type Reader, requireEqual, requireValid } from "./codec.ts";
-import { isValidSignature } from "./keys.ts";
+import { isValidSignature } from "./ed25519.ts";
+import { Memo } from "./memo.ts";
 import { computeMerkleRoot, hashChildren, hashLeaf, MAX_PATH_LENGTH } from "./merkle.ts";
 import { computeChainId, type LedgerConfig } from "./network.ts";
 import { encodeBytesField, encodeFixed64Field, encodeIntegerField, encodeMessageField, Message } from "./protobuf.ts";
+import { parseBytes } from "./transport.ts";
 import { isValidSet, MAX_VALIDATORS, type Validator, ValidatorSet } from "./validators.ts";
 
 const HEADER = { version: 1, chainId: 2, height: 3, time: 4, lastBlockId: 5, dataHash: 7, validatorsHash: 8, nextValidatorsHash: 9 };
@@ -18,6 +20,11 @@ const FLAG_PRESENT = 2n;
 const VOTE_TYPE_PRECOMMIT = 2n;
 const TRAILER_TAG_VERSION_1 = 0xff;
 const TRAILER_TAG_VERSION_2 = 0xfe;
+const MAX_DECODED_HEADERS = 32;
+
+/** Concurrent calls get the same few headers. Decoding trusts nothing, so all clients share the results. */
+const decodedHeaders = new Memo<Header>(MAX_DECODED_HEADERS);
+const commitTimes = new WeakMap<Message, number>();
 
 export interface Trailer {
   protocolRoot: Uint8Array;
@@ -76,6 +83,14 @@ export function decodeHeader(encoded: Uint8Array): Header {
   });
 }
 
+/** Decodes a version 2 header in base64. The caller must verify the result, and must not modify it. */
+export function parseTrustedHeader(text: unknown = ""): TrustedHeader {
+  requireValid(typeof text === "string", "header is not a string");
+  const header = decodedHeaders.getOrCompute(text, () => decodeHeader(parseBytes(text)));
+  requireVersion2(header);
+  return header;
+}
+
 function readTrailer(reader: Reader): Trailer | undefined {
   const tag = reader.readByte();
   const roots = { protocolRoot: reader.readHash(), balancesRoot: reader.readHash(), eventsRoot: reader.readHash() };
@@ -113,6 +128,12 @@ export function getParentHash({ consensus }: Header): Uint8Array {
 
 /** Returns the median time of the votes of a verified header, in Unix milliseconds. */
 export function getCommitTime({ commit }: Header): number {
+  const time = commitTimes.get(commit) ?? computeCommitTime(commit);
+  commitTimes.set(commit, time);
+  return time;
+}
+
+function computeCommitTime(commit: Message): number {
   const times = commit
     .listBytes(COMMIT.signatures)
     .map((entry) => new Message(entry))

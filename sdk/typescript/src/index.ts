@@ -1,9 +1,10 @@
+export { type Checkpoint, importCheckpoint } from "./checkpoint.ts";
 export { type Balances, type CallOptions, type CancelRequest, Client, type ClientOptions, type PaymentRequest, type PayRequest, type TransferRequest } from "./client.ts";
 export type { FeeOptions } from "./fee.ts";
 export type { Deposit, DepositPage, FollowOptions } from "./deposits.ts";
 export { HistoryPrunedError, InvalidProofError, PaymentConflictError, RejectionError, UnavailableError, UsedInGenesisError } from "./errors.ts";
 export { createSigner, generateSeed, getAddress, parseKeyFile, type Signer } from "./keys.ts";
-export { type LedgerConfig, type Network, parseNetwork } from "./network.ts";
+export { type GatewayKey, type LedgerCheckpoint, type LedgerConfig, type Network, parseNetwork } from "./network.ts";
 export { derivePaymentId, type PaymentContent } from "./payment-id.ts";
 export { type SigningSet, type VerifiedProof, verifyProofFile } from "./proof-file.ts";
 export { type Denom, formatAmount } from "./state.ts";

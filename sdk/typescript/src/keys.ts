@@ -1,9 +1,9 @@
 // Keys, signatures and addresses.
 
-import { ed25519 } from "@noble/curves/ed25519.js";
 import { randomBytes } from "@noble/hashes/utils.js";
 import { bech32m, hex } from "@scure/base";
-import { ADDRESS_SIZE, computeHash, SIGNATURE_SIZE } from "./codec.ts";
+import { ADDRESS_SIZE, computeHash } from "./codec.ts";
+import { createKeyPair } from "./ed25519.ts";
 import { RejectionError, sanitizeText } from "./errors.ts";
 
 const SEED_SIZE = 32;
@@ -19,8 +19,7 @@ export function generateSeed(): Uint8Array {
 }
 
 export function createSigner(seed: Uint8Array): Signer {
-  const ownSeed = Uint8Array.from(seed);
-  return { publicKey: ed25519.getPublicKey(seed), sign: (message) => ed25519.sign(message, ownSeed) };
+  return createKeyPair(seed);
 }
 
 /** Returns the signer of an unencrypted key file of the command line. */
@@ -46,8 +45,4 @@ export function parseAddress(text: string): { ledgerId: string; address: Uint8Ar
     throw new RejectionError("invalid_field", `"${sanitizeText(text)}" is not a bech32m address with a valid checksum`);
   }
   return { ledgerId: decoded.prefix, address };
-}
-
-export function isValidSignature(publicKey: Uint8Array, message: Uint8Array, signature: Uint8Array): boolean {
-  return signature.length === SIGNATURE_SIZE && ed25519.verify(signature, message, publicKey, { zip215: true });
 }

@@ -8,35 +8,46 @@
 import { base64, hex } from "@scure/base";
 import { type RetryOptions, retryQuery } from "./backoff.ts";
 import { BlockHashes } from "./block-hash.ts";
-import { computeHash, MAX_HEADER_SIZE, requireValid } from "./codec.ts";
-import type { Endpoint } from "./endpoint.ts";
-import type { EndpointPool } from "./endpoints.ts";
+import { computeHash, requireValid } from "./codec.ts";
+import { type Endpoint, findTip } from "./endpoint.ts";
+import type { Answer, EndpointPool } from "./endpoints.ts";
 import { isCertainOverload, LagError, UnavailableError } from "./errors.ts";
 import { parseFeeClass } from "./fee.ts";
-import { computeBlockHash, decodeHeader, getCommitTime, requireVersion2, type TrustedHeader, verifyHeader } from "./header.ts";
-import { getNextSlotTime, type LedgerConfig } from "./network.ts";
-import { PaymentFinder } from "./payment-finder.ts";
-import { KnownSets, SetChain } from "./set-chain.ts";
-import { type ActiveVersion, buildSequenceKey, type Denom, verifyDenoms, verifyOptionalEntry, verifySequence, verifyVersion, VERSION_KEY } from "./state.ts";
+import { computeBlockHash, decodeHeader, getCommitTime, parseTrustedHeader, type TrustedHeader, verifyHeader } from "./header.ts";
+import { Memo } from "./memo.ts";
+import { getNextSlotTime, type LedgerCheckpoint, type LedgerConfig } from "./network.ts";
+import { type Operators, parseTip } from "./operators.ts";
+import { findActivationError, PaymentFinder } from "./payment-finder.ts";
+import { KnownSets } from "./set-chain.ts";
+import { SetDownloader } from "./set-download.ts";
+import { type ActiveVersion, buildSequenceKey, decodeDenoms, type Denom, verifyDenoms, verifyOptionalEntry, verifySequence, verifyVersion, VERSION_KEY } from "./state.ts";
 import { runWithTimeout } from "./timers.ts";
-import { type Fields, parseBytes, parseList } from "./transport.ts";
+import { type Fields, parseBytes } from "./transport.ts";
 import { type Claim, ClaimTracker, CONFIRMATION_LIFETIME_MS } from "./trust.ts";
 import type { ValidatorSet } from "./validators.ts";
-import { OVERDUE_DELAY_MS } from "./wait-deadline.ts";
+import { OVERDUE_DELAY_MS } from "./wait-schedule.ts";
 import { SequencedWaits } from "./wait-sequence.ts";
 
 /** Lets a burst of signing share one request. */
 const MAX_TIP_AGE_MS = 500;
-const MAX_CHANGES_PER_PAGE = 64;
 const MAX_CACHED_HEADERS = 1024;
 /** A gateway is busiest just after it has pushed a block's credits. */
 const WATCHED_GATEWAY_TIMEOUT_MS = 3000;
+
+/** A tip that suffices to sign a transaction. */
+interface SigningTip {
+  height: bigint;
+  value: Denom[];
+  feeClass: number;
+}
 
 /** The verified view of one ledger. */
 export class Ledger {
   readonly id: string;
   readonly config: LedgerConfig;
   readonly pool: EndpointPool;
+  /** Is set if one gateway can relay a quorum of operators. */
+  readonly operators?: Operators;
   readonly sequencedWaits: SequencedWaits;
   readonly payments = new PaymentFinder(this);
   /** The latest proven list. Denoms are only appended, so its names stay valid. */
@@ -44,37 +55,46 @@ export class Ledger {
   /** Where the latest wait ended, until a query has used it. */
   watchedGateway?: Endpoint;
   readonly #sets: KnownSets;
+  readonly #setDownloader: SetDownloader;
   readonly #blockHashes: BlockHashes;
   readonly #claims: ClaimTracker;
   /** The signers of recently verified headers, by the hash of all their bytes. Concurrent calls get the same few headers. */
-  readonly #votersByHeader = new Map<string, string[]>();
-  /** When a quorum was last asked for its latest state. */
-  #quorumTime = -Infinity;
+  readonly #votersByHash = new Memo<string[]>(MAX_CACHED_HEADERS);
+  /** The same for the results of parseTrustedHeader, which then need no hashing. */
+  readonly #votersByHeader = new WeakMap<TrustedHeader, string[]>();
+  /** The height of the latest tip that was used for signing. */
+  #signingHeight = 0n;
   #verifiedHeight = 0n;
   /** The latest endpoint whose header passed the first step, unless it has failed to give a tip since. */
   #reachableEndpoint?: Endpoint;
 
-  constructor(config: LedgerConfig, pool: EndpointPool) {
+  constructor(config: LedgerConfig, pool: EndpointPool, operators?: Operators) {
     this.id = config.id;
     this.config = config;
     this.pool = pool;
     this.sequencedWaits = new SequencedWaits(config.id, pool);
     this.#sets = new KnownSets(config);
+    this.#setDownloader = new SetDownloader(this.#sets);
     this.#blockHashes = new BlockHashes(config.id, pool);
     this.#claims = new ClaimTracker(pool.roster, this.#sets.changeHeights);
+    this.operators = operators;
+    operators?.trackers.set(config.id, this.#claims);
   }
 
   get verifiedHeight(): bigint {
     return this.#verifiedHeight;
   }
 
+  /** The highest height that the client has verified or signed for. */
+  get knownHeight(): bigint {
+    return this.#signingHeight > this.#verifiedHeight ? this.#signingHeight : this.#verifiedHeight;
+  }
+
   /** Checks the first step, and returns the signers. */
-  async #verifySignatures(endpoint: Endpoint, header: TrustedHeader, signal?: AbortSignal): Promise<string[]> {
-    const signers = await this.#downloadSet(endpoint, header.validatorsHash, signal);
-    const cacheKey = hex.encode(computeHash(header.encoded));
-    const voters = this.#votersByHeader.get(cacheKey) ?? verifyHeader(header, this.config, signers);
-    if (this.#votersByHeader.size === MAX_CACHED_HEADERS) this.#votersByHeader.clear();
-    this.#votersByHeader.set(cacheKey, voters);
+  async verifySignatures(endpoint: Endpoint, header: TrustedHeader, signal?: AbortSignal): Promise<string[]> {
+    const signers = await this.#setDownloader.resolveSet(endpoint, header.validatorsHash, signal);
+    const voters = this.#votersByHeader.get(header) ?? this.#votersByHash.getOrCompute(hex.encode(computeHash(header.encoded)), () => verifyHeader(header, this.config, signers));
+    this.#votersByHeader.set(header, voters);
     this.#sets.recordChange(header);
     this.#reachableEndpoint = endpoint;
     return voters;
@@ -82,7 +102,7 @@ export class Ledger {
 
   /** Checks both steps. Unknown set changes are downloaded from endpoint, which supplied header. */
   async authenticateHeader(endpoint: Endpoint, header: TrustedHeader, signal?: AbortSignal): Promise<void> {
-    const voters = await this.#verifySignatures(endpoint, header, signal);
+    const voters = await this.verifySignatures(endpoint, header, signal);
     if (!(await this.includesHonestValidator(endpoint, voters, signal))) {
       const { height: confirmedHeight } = await this.confirmCurrentSet(signal);
       const blockHash = await this.#blockHashes.confirmHash(endpoint, header.height, confirmedHeight, signal);
@@ -98,7 +118,12 @@ export class Ledger {
 
   /** Returns the members of the set of confirmCurrentSet. Unknown set changes are downloaded from endpoint. */
   async getCurrentSet(endpoint: Endpoint, signal?: AbortSignal): Promise<ValidatorSet> {
-    return this.#downloadSet(endpoint, (await this.confirmCurrentSet(signal)).validatorsHash, signal);
+    let current = this.#claims.findConfirmed(Date.now());
+    if (!current) {
+      await this.operators?.confirmThroughGateway(endpoint);
+      current = await this.confirmCurrentSet(signal);
+    }
+    return this.#setDownloader.resolveSet(endpoint, current.validatorsHash, signal);
   }
 
   /** Returns the set that a quorum calls current. It sends no request while recent tips confirm one. */
@@ -123,15 +148,62 @@ export class Ledger {
     this.#claims.recordClaim(endpoint.party, claim);
   }
 
-  async #downloadSet(endpoint: Endpoint, hash: string, signal?: AbortSignal): Promise<ValidatorSet> {
-    const options = { signal, maxSize: 1.5 * MAX_CHANGES_PER_PAGE * MAX_HEADER_SIZE };
-    for (const chain = new SetChain(this.#sets); !this.#sets.findSet(hash); ) {
-      const page = await endpoint.callLedger(this.id, "ListValidatorSetChanges", { afterHeight: String(chain.height) }, options);
-      const changes = parseList(page.headers, MAX_CHANGES_PER_PAGE);
-      for (const change of changes) chain.applyChange(decodeHeader(parseBytes(change)));
-      if (changes.length < MAX_CHANGES_PER_PAGE) break;
+  /** Returns the checkpoint after the verified tip. */
+  async getCheckpoint(signal?: AbortSignal): Promise<LedgerCheckpoint> {
+    const { height, trailer, nextValidatorsHash } = (await this.getTip({ signal })).header;
+    return { height, setChainHash: hex.encode(trailer.setChainHash), validators: this.#sets.getSet(nextValidatorsHash).members };
+  }
+
+  /** Extends denoms to at least count entries if the ledger has that many. The proof of gateway saves a quorum's connections. */
+  async loadDenoms(count: number, gateway: Endpoint | undefined, signal?: AbortSignal): Promise<void> {
+    const loadFrom = async (endpoint: Endpoint, requestSignal: AbortSignal) => {
+      const tip = findTip(await endpoint.getTips({ proofLedgerId: this.id }, requestSignal), this.id);
+      const header = parseTrustedHeader(tip.header);
+      const denoms = verifyTipDenoms(header, tip);
+      await this.authenticateHeader(endpoint, header, requestSignal);
+      // The fees of a stale gateway must not count as the last confirmed ones.
+      if (header.height + 1n >= this.#verifiedHeight && denoms.length > this.denoms.length) this.denoms = denoms;
+    };
+    if (gateway && this.denoms.length < count) await runWithTimeout(WATCHED_GATEWAY_TIMEOUT_MS, signal, (requestSignal) => loadFrom(gateway, requestSignal)).catch(() => undefined);
+    if (this.denoms.length < count) await this.getTip({ signal });
+  }
+
+  /** Returns a tip for which one gateway relays the signatures of a quorum of operators, if it can. That serves only for signing. */
+  getRelayedTip(signal?: AbortSignal): Promise<SigningTip | undefined> {
+    return this.#askOneGateway(async (gateway, operators) => {
+      const { requestTime, response } = gateway.getConfirmedTips(this.#maxTipAgeMs);
+      const answer = await response;
+      operators.recordTips(gateway, answer.tips, requestTime);
+      return this.#confirmRelayedTip(gateway, answer);
+    }, signal);
+  }
+
+  #confirmRelayedTip(gateway: Endpoint, { tips, confirmations }: Fields): SigningTip | undefined {
+    const fields = findTip({ tips }, this.id);
+    const parameters = parseBytes(fields.parameters);
+    const tip = { ...parseTip(fields), parametersHash: hex.encode(computeHash(parameters)) };
+    // A gateway has the parameters of a block only a moment after the block.
+    const confirmed = tip.height + 1n >= this.#verifiedHeight && this.operators?.confirmTip(gateway, this.config, tip, confirmations);
+    return confirmed ? { height: tip.height > this.#verifiedHeight ? tip.height : this.#verifiedHeight, value: decodeDenoms(parameters), ...confirmed } : undefined;
+  }
+
+  /** Returns the answer of the first gateway that responds. It is undefined without operator keys, or if few gateways respond. */
+  async #askOneGateway<Value>(
+    send: (gateway: Endpoint, operators: Operators, signal: AbortSignal) => Promise<Value | undefined>,
+    signal?: AbortSignal,
+  ): Promise<Value | undefined> {
+    const { operators, pool } = this;
+    if (!operators) return undefined;
+    try {
+      const query = { goal: "gave a tip", initialCount: 1, signal, hasFallback: true, send: (gateway: Endpoint, requestSignal: AbortSignal) => send(gateway, operators, requestSignal) };
+      const answer = await pool.runQuery<Value | undefined, Answer<Value | undefined>>({ ...query, selectResult: ([first]) => first }, pool.listGateways().slice(0, pool.quorumSize));
+      if (answer.value) answer.endpoint.prefer();
+      else answer.endpoint.demote();
+      return answer.value;
+    } catch (error) {
+      if (!(error instanceof UnavailableError)) throw error;
+      return undefined;
     }
-    return this.#sets.getSet(hash);
   }
 
   async getTip(options: RetryOptions): Promise<{ height: bigint; value: Denom[]; header: TrustedHeader; feeClass: number }> {
@@ -147,7 +219,13 @@ export class Ledger {
    * Retired keys can forge that tip, and any relayer can collect a fee. So only a confirmed tip raises the minimum fee
    * of defaultFeeDenom, which is undefined if the caller chooses the fee, and only a confirmed tip has a fee estimate.
    */
-  async getSigningTip(defaultFeeDenom: string | undefined, signal?: AbortSignal): Promise<{ height: bigint; value: Denom[]; feeClass: number }> {
+  async getSigningTip(defaultFeeDenom: string | undefined, signal?: AbortSignal): Promise<SigningTip> {
+    const tip = (await this.getRelayedTip(signal)) ?? (await this.#queryDirectTip(defaultFeeDenom, signal));
+    this.#signingHeight = tip.height;
+    return tip;
+  }
+
+  #queryDirectTip(defaultFeeDenom: string | undefined, signal?: AbortSignal): Promise<SigningTip> {
     return this.getTip({ signal }).catch(async (error: unknown) => {
       const tip = await this.#queryUnconfirmed(error, (endpoint) => this.#requestTip(endpoint), verifyTipDenoms, signal);
       const listed = tip.value.find(({ name }) => name === defaultFeeDenom);
@@ -162,10 +240,25 @@ export class Ledger {
   }
 
   /** Is getVersion with the evidence of getSigningTip. */
-  getSigningVersion(signal?: AbortSignal): Promise<{ height: bigint; value: ActiveVersion }> {
+  async getSigningVersion(signal?: AbortSignal): Promise<{ height: bigint; value: ActiveVersion }> {
+    const relayed = await this.#askOneGateway((gateway, _, requestSignal) => this.#requestRelayedVersion(gateway, requestSignal), signal);
+    // Only a quorum's own answers refuse a payment ID.
+    if (relayed && !findActivationError(this, relayed)) return relayed;
     const request = (endpoint: Endpoint) => endpoint.callLedger(this.id, "GetStateProof", { key: base64.encode(VERSION_KEY) }, { signal });
     const verifyValue = ({ trailer }: TrustedHeader, { value, proof }: Fields) => verifyVersion(trailer.protocolRoot, parseBytes(value), parseBytes(proof));
     return this.getVersion(signal).catch((error: unknown) => this.#queryUnconfirmed(error, request, verifyValue, signal));
+  }
+
+  async #requestRelayedVersion(gateway: Endpoint, signal: AbortSignal): Promise<{ height: bigint; value: ActiveVersion } | undefined> {
+    const answer = await gateway.getTips({ upgradeLedgerId: this.id, proofLedgerId: this.id }, signal);
+    const tip = findTip(answer, this.id);
+    if (!tip.upgradeProof || !this.#confirmRelayedTip(gateway, answer)) return undefined;
+    const header = parseTrustedHeader(tip.header);
+    const { height, validatorsHash } = parseTip(tip);
+    // The operators have confirmed that set, so no retired one has signed header.
+    if (header.height !== height || header.validatorsHash !== validatorsHash) return undefined;
+    await this.verifySignatures(gateway, header, signal);
+    return { height, value: verifyVersion(header.trailer.protocolRoot, parseBytes(tip.upgrade), parseBytes(tip.upgradeProof)) };
   }
 
   /** Returns the last confirmed minimum fee of denom, or else that of the network file, or 0. */
@@ -184,10 +277,9 @@ export class Ledger {
     if (!(quorumError instanceof UnavailableError) || isCertainOverload(quorumError) || !endpoint) throw quorumError;
     try {
       const response = await request(endpoint);
-      const header = decodeHeader(parseBytes(response.header));
-      requireVersion2(header);
+      const header = parseTrustedHeader(response.header);
       requireValid(header.height >= this.#verifiedHeight, `height is ${header.height}, expected at least the verified ${this.#verifiedHeight}`);
-      await this.#verifySignatures(endpoint, header, signal);
+      await this.verifySignatures(endpoint, header, signal);
       return { height: header.height, value: verifyValue(header, response) };
     } catch {
       signal?.throwIfAborted();
@@ -197,7 +289,11 @@ export class Ledger {
   }
 
   #requestTip(endpoint: Endpoint): Promise<Fields> {
-    return endpoint.getTip(this.id, Math.min(MAX_TIP_AGE_MS, this.config.blockIntervalMs / 4));
+    return endpoint.getTip(this.id, this.#maxTipAgeMs);
+  }
+
+  get #maxTipAgeMs(): number {
+    return Math.min(MAX_TIP_AGE_MS, this.config.blockIntervalMs / 4);
   }
 
   /** Returns the sequence that the next sequenced transaction of address needs. */
@@ -229,7 +325,7 @@ export class Ledger {
    * reflects every transfer that the caller has seen. feeClass is the lowest of their fee estimates, so no liar raises it.
    *
    * The answer of onlyGateway suffices if its block is the latest that is due, since the schedule rules out a newer one.
-   * With a wrong clock, it is still at least as high as what a quorum gave within CONFIRMATION_LIFETIME_MS.
+   * With a wrong clock, it is still at least as high as what a quorum claimed within CONFIRMATION_LIFETIME_MS.
    */
   async queryLatest<Value>(
     request: (endpoint: Endpoint, minHeight: bigint, signal: AbortSignal) => Promise<Fields>,
@@ -239,18 +335,18 @@ export class Ledger {
     const minHeight = this.#verifiedHeight;
     const send = async (endpoint: Endpoint, requestSignal: AbortSignal) => {
       const response = await request(endpoint, minHeight, requestSignal);
-      const header = decodeHeader(parseBytes(response.header));
-      requireVersion2(header);
+      const header = parseTrustedHeader(response.header);
       const value = verifyValue(header, response);
       await this.authenticateHeader(endpoint, header, requestSignal);
       return { height: header.height, value, header, feeClass: parseFeeClass(response.feeClass) };
     };
     const startTime = Date.now();
-    if (onlyGateway && Math.abs(startTime - this.#quorumTime) < CONFIRMATION_LIFETIME_MS) {
+    const confirmed = onlyGateway && this.#claims.findConfirmed(startTime);
+    if (confirmed) {
       const answer = await runWithTimeout(WATCHED_GATEWAY_TIMEOUT_MS, options.signal, (signal) => send(onlyGateway, signal)).catch(() => undefined);
       const dueTime = startTime - Math.min(OVERDUE_DELAY_MS, this.config.blockIntervalMs / 2);
       const isOfCurrentSlot = answer && getNextSlotTime(this.config, getCommitTime(answer.header)) >= getNextSlotTime(this.config, dueTime);
-      if (isOfCurrentSlot && answer.height >= minHeight) return answer;
+      if (isOfCurrentSlot && answer.height >= minHeight && answer.height >= confirmed.height) return answer;
     }
     const queryQuorum = async () => {
       const highest = await this.pool.runQuery({
@@ -268,7 +364,6 @@ export class Ledger {
         const message = `the endpoints of ${this.id} are below the verified height ${minHeight}`;
         throw new UnavailableError([new LagError(message)], message);
       }
-      this.#quorumTime = startTime;
       return highest;
     };
     return options.hasFallback ? queryQuorum() : retryQuery(queryQuorum, options.signal);

@@ -3,13 +3,15 @@
 import { concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 import { encodeString, encodeUint, requireValid } from "./codec.ts";
+import { isValidSignature } from "./ed25519.ts";
 import type { Endpoint } from "./endpoint.ts";
 import type { Answer } from "./endpoints.ts";
 import { InvalidProofError, isOutOfRange, LagError, UnavailableError, UntrustedSetError } from "./errors.ts";
 import { MAX_EVENTS_SIZE, verifyBlockEvents } from "./events.ts";
-import { decodeHeader, getCommitTime, requireVersion2 } from "./header.ts";
-import { isValidSignature, parseAddress } from "./keys.ts";
+import { getCommitTime, parseTrustedHeader } from "./header.ts";
+import { parseAddress } from "./keys.ts";
 import type { Ledger } from "./ledger.ts";
+import { HEADER_SLOTS, type Update } from "./socket.ts";
 import { buildCommitmentKey } from "./state.ts";
 import { hasReached, isNewer, type State, type Status } from "./status.ts";
 import type { SignedTransaction } from "./transaction.ts";
@@ -47,8 +49,11 @@ export class Lookup {
   /** The endpoints whose latest answer did not cover every height that can have executed the transaction. */
   readonly #incompleteEndpoints = new Set<Endpoint>();
 
-  /** transaction is an ID, or a result of decodeTransaction. */
-  constructor([source, destination]: [Ledger, Ledger], transaction: string | SignedTransaction) {
+  readonly #isBulk: boolean;
+
+  /** transaction is an ID, or a result of decodeTransaction. With isBulk, queries save requests at the cost of latency. */
+  constructor([source, destination]: [Ledger, Ledger], transaction: string | SignedTransaction, isBulk = false) {
+    this.#isBulk = isBulk;
     this.source = source;
     this.destination = destination;
     this.id = typeof transaction === "string" ? transaction : transaction.id;
@@ -91,6 +96,16 @@ export class Lookup {
   /** The account sequence of the transaction, until it is known to be used. */
   get sequence(): SignedTransaction["sequence"] {
     return this.#sequence;
+  }
+
+  /** The packet of a transfer, once its inclusion is proven. */
+  get location(): PacketLocation | undefined {
+    return this.#inclusion?.location;
+  }
+
+  /** The last height that can execute the transaction, if that is known. */
+  get lastValidHeight(): bigint | undefined {
+    return this.#window?.lastHeight;
   }
 
   buildRequest(): Fields {
@@ -221,15 +236,23 @@ export class Lookup {
     return this.source.pool.isQuorum(answers.filter(({ endpoint }) => !this.#pruningClaims.get(endpoint) && !this.#incompleteEndpoints.has(endpoint)));
   }
 
+  /** Returns undefined if gateway says that it has pruned the deciding blocks. */
+  #requestProof(gateway: Endpoint, signal: AbortSignal): Promise<Fields | undefined> {
+    return gateway.callGateway("GetTransferProof", this.buildRequest(), signal).catch((error: unknown) => {
+      if (!isOutOfRange(error)) throw error;
+      return undefined;
+    });
+  }
+
   /** hasQuorum means that a quorum has searched every height that can have executed the transaction. */
   #queryGateways(signal?: AbortSignal, minHeight?: bigint): Promise<{ status: Status; hasQuorum: boolean }> {
     const { pool, verifiedHeight } = this.source;
     const send = async (gateway: Endpoint, requestSignal: AbortSignal) => {
       this.#pruningClaims.delete(gateway);
       if (minHeight !== undefined) await gateway.waitForHeight(this.source.id, minHeight, requestSignal);
-      const response = await gateway.callGateway("GetTransferProof", this.buildRequest(), requestSignal).catch((error: unknown) => {
-        if (!isOutOfRange(error)) throw error;
-      });
+      // A watch has no coverage, so only a proof replaces the request.
+      const update = this.#isBulk ? await gateway.peekTransaction({ ...this.buildRequest(), until: formatState("saved") }, requestSignal) : {};
+      const response: Fields | undefined = update.proof ? { status: update } : await this.#requestProof(gateway, requestSignal);
       this.#pruningClaims.set(gateway, !response);
       const status = await this.verifyUpdate(gateway, parseFields(response?.status), requestSignal).catch((error: unknown) => this.#recordFailure(gateway, error));
       if (!hasReached(status.state, "saved")) this.#recordSearch(gateway, parseFields(parseList(response?.coverage, 1).at(0)).ranges, verifiedHeight);
@@ -238,7 +261,7 @@ export class Lookup {
     return pool.runQuery(
       {
         goal: `reported on transaction ${this.id}`,
-        initialCount: pool.quorumSize,
+        initialCount: this.#isBulk ? 1 : pool.quorumSize,
         send,
         selectResult: (answers, isLast) => {
           const { value } = answers.reduce((first, second) => (isNewer(second.value, first.value) ? second : first));
@@ -252,11 +275,11 @@ export class Lookup {
   }
 
   /** Returns what a WatchTransactionResponse proves, whatever state it claims. */
-  async verifyUpdate(gateway: Endpoint, update: Fields, signal?: AbortSignal): Promise<Status> {
+  async verifyUpdate(gateway: Endpoint, update: Update, signal?: AbortSignal): Promise<Status> {
     const { source, destination, id } = this;
     if (update.proof) {
       const route = { sourceId: source.id, destinationId: destination.id, destinationIntervalMs: destination.config.blockIntervalMs };
-      const { status, headers, location } = readTransferProof(concatBytes(parseBytes(update.proof), parseBytes(update.declineProof)), route);
+      const { status, headers, location } = readTransferProof(concatBytes(parseBytes(update.proof), parseBytes(update.declineProof)), route, update[HEADER_SLOTS]);
       requireValid(status.id === id, `proof is of transaction ${status.id}, expected ${id}`);
       for (const { ledgerId, header } of headers) {
         await (ledgerId === source.id ? source : destination).authenticateHeader(gateway, header, signal);
@@ -279,8 +302,7 @@ export class Lookup {
 
   /** A third of a retired set's keys can sign attestations but no header, so stale claims do not suffice for a forgery. */
   async #provesNonInclusion(endpoint: Endpoint, signers: string[], encodedHeader: unknown, signal?: AbortSignal): Promise<boolean> {
-    const header = decodeHeader(parseBytes(encodedHeader));
-    requireVersion2(header);
+    const header = parseTrustedHeader(encodedHeader);
     requireValid(this.#window && header.height >= this.#window.lastHeight, `header ${header.height} is below the end of the validity window`);
     await this.source.authenticateHeader(endpoint, header, signal);
     return this.source.includesHonestValidator(endpoint, signers, signal);

@@ -15,7 +15,25 @@ export type Schedule = Pick<LedgerConfig, "genesisTimeMs" | "blockIntervalMs">;
 export interface Network {
   /** One entry per gateway operator: the base URLs of its processes, separated by spaces or commas. They are not trusted. */
   gateways: string[];
+  /** With the keys of a quorum of operators, a wallet needs a connection to only one gateway. */
+  gatewayKeys?: GatewayKey[];
   ledgers: [LedgerConfig, LedgerConfig];
+}
+
+/** Pins the key with which all processes of one gateway operator sign confirmations. */
+export interface GatewayKey {
+  /** Any URL of the operator's entry in gateways. The key of an unlisted URL has no effect. */
+  url: string;
+  publicKey: string;
+}
+
+/** The state of a ledger's chain of validator set changes after one block. */
+export interface LedgerCheckpoint {
+  height: bigint;
+  /** That of the block's trailer, in hexadecimal. */
+  setChainHash: string;
+  /** The set that signs the next block. */
+  validators: Validator[];
 }
 
 export interface LedgerConfig {
@@ -29,6 +47,8 @@ export interface LedgerConfig {
   endpoints: string[];
   /** The set that is trusted at first. */
   validators: Validator[];
+  /** A later set that is trusted too. See importCheckpoint. */
+  checkpoint?: LedgerCheckpoint;
   /** The minimum fee of each denom at genesis. A higher default fee needs a confirmed tip. */
   minimumFees?: Map<string, bigint>;
 }
@@ -49,7 +69,27 @@ export function parseNetwork(text: string): Network {
   };
   const ledgers = parseList<Table>("ledgers", file.ledgers).map((table) => ({ ...identity, ...parseLedger(table) }));
   requireKey(ledgers.length === 2 && ledgers[0].id !== ledgers[1].id, "ledgers", "2 entries with different IDs");
-  return { gateways: parseGatewayOperators(file.gateways).map((urls) => urls.join(" ")), ledgers: [ledgers[0], ledgers[1]] };
+  const gatewayKeys = parseList<Table>("gateway_keys", file.gateway_keys).map(({ url, public_key: publicKey }) => ({
+    url: parseUrls("gateway_keys", [url])[0],
+    publicKey: parseHexadecimal("gateway_keys", publicKey),
+  }));
+  const network: Network = { gateways: parseGatewayOperators(file.gateways).map((urls) => urls.join(" ")), gatewayKeys, ledgers: [ledgers[0], ledgers[1]] };
+  mapOperatorKeys(network);
+  return network;
+}
+
+/** Returns the index in gateways of each key's operator. */
+export function mapOperatorKeys({ gateways, gatewayKeys = [] }: Network): Map<string, number> {
+  const normalizeUrl = (url: string) => separateCredentials(url).baseUrl.toLowerCase();
+  const operators = parseGatewayOperators(gateways).map((urls) => urls.map(normalizeUrl));
+  const indexesByKey = new Map<string, number>();
+  for (const { url, publicKey } of gatewayKeys) {
+    const index = operators.findIndex((urls) => urls.includes(normalizeUrl(parseUrls("gateway_keys", [url])[0])));
+    if (index < 0) continue;
+    requireKey(!indexesByKey.has(publicKey) && ![...indexesByKey.values()].includes(index), "gateway_keys", "one distinct key per entry of gateways");
+    indexesByKey.set(publicKey, index);
+  }
+  return indexesByKey;
 }
 
 function parseToml(text: string): Table {
@@ -85,14 +125,25 @@ function parseLedger(table: Table) {
     0,
   );
   requireKey(blockIntervalMs > 0, "block_interval", "a positive duration");
-  const validators = parseList<Table>("validators", table.validators).map(({ public_key: publicKey, power }) => {
+  const validators = parseValidators(table.validators);
+  const checkpoint = table.checkpoint === undefined ? undefined : parseCheckpoint(table.checkpoint as Table);
+  const denoms = parseList<Table>("denoms", table.denoms).filter(({ minimum_fee: fee }) => /^\d+$/.test(String(fee)));
+  const minimumFees = new Map(denoms.map(({ name, minimum_fee: fee }) => [String(name), BigInt(String(fee))]));
+  return { id, blockIntervalMs, endpoints: parseUrls("endpoints", table.endpoints), validators, minimumFees, ...(checkpoint && { checkpoint }) };
+}
+
+function parseValidators(value: unknown): Validator[] {
+  const validators = parseList<Table>("validators", value).map(({ public_key: publicKey, power }) => {
     requireKey(typeof power === "number" && Number.isInteger(power), "power", "an integer");
     return { publicKey: parseHexadecimal("public_key", publicKey), power: BigInt(power) };
   });
   requireKey(isValidSet(validators), "validators", "1 to 100 different keys, each with a power from 1 to 2^40");
-  const denoms = parseList<Table>("denoms", table.denoms).filter(({ minimum_fee: fee }) => /^\d+$/.test(String(fee)));
-  const minimumFees = new Map(denoms.map(({ name, minimum_fee: fee }) => [String(name), BigInt(String(fee))]));
-  return { id, blockIntervalMs, endpoints: parseUrls("endpoints", table.endpoints), validators, minimumFees };
+  return validators;
+}
+
+export function parseCheckpoint({ height, set_chain_hash: setChainHash, validators }: Table): LedgerCheckpoint {
+  requireKey(typeof height === "number" && Number.isSafeInteger(height) && height > 0, "checkpoint.height", "a positive integer");
+  return { height: BigInt(height), setChainHash: parseHexadecimal("checkpoint.set_chain_hash", setChainHash), validators: parseValidators(validators) };
 }
 
 /** Returns the URLs without a trailing slash. A repeated one would count twice toward a quorum. */
@@ -128,6 +179,11 @@ export function selectRoute<Ledger extends { id: string }>([first, second]: Ledg
 export function computeChainId({ id, networkId, genesisVersion }: LedgerConfig): string {
   if (genesisVersion === 1) return id;
   return `${id.slice(0, 6)}.${base64urlnopad.encode(computeHash(utf8ToBytes("PRC2"), hex.decode(networkId), encodeString(id)))}`;
+}
+
+/** Returns the number of the slot that contains timeMs, or 0 before the genesis. */
+export function getSlot({ genesisTimeMs, blockIntervalMs }: Schedule, timeMs: number): number {
+  return Math.max(0, Math.floor((timeMs - genesisTimeMs) / blockIntervalMs));
 }
 
 /** Returns the start of the first slot after timeMs, in Unix milliseconds. */

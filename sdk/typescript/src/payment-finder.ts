@@ -9,7 +9,7 @@ import { SharedTask } from "./shared-task.ts";
 import type { ActiveVersion } from "./state.ts";
 import { runWithTimeout, sleep } from "./timers.ts";
 import { MAX_VALIDITY_MS } from "./transaction.ts";
-import { OVERDUE_DELAY_MS } from "./wait-deadline.ts";
+import { OVERDUE_DELAY_MS } from "./wait-schedule.ts";
 
 const FIRST_VERSION_WITH_IDS = 4n;
 /** How long a search collects IDs before it starts. */

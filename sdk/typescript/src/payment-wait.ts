@@ -10,7 +10,7 @@ import type { Ledger } from "./ledger.ts";
 import { Lookup } from "./lookup.ts";
 import { addRecord, isConflict, type PaymentContent } from "./payment-id.ts";
 import { hasReached, isNewer, type Status, type UnusedId } from "./status.ts";
-import { onAbort, sleep } from "./timers.ts";
+import { CANCELLATION, onAbort, sleep } from "./timers.ts";
 import type { SignedTransaction } from "./transaction.ts";
 import { Waiter, type WaitOptions } from "./wait.ts";
 
@@ -38,9 +38,9 @@ export async function findPayment(ledgers: LedgerPair, { sender, paymentId }: In
 }
 
 /** Returns the status of transaction or, if it has lost its payment ID, that of the winner or the state `conflict`. */
-export async function getPaymentStatus(ledgers: LedgerPair, transaction: SignedTransaction & Intent, signal?: AbortSignal): Promise<Status> {
+export async function getPaymentStatus(ledgers: LedgerPair, transaction: SignedTransaction & Intent, signal?: AbortSignal, isBulk = false): Promise<Status> {
   const { id, paymentId, content, validUntilHeight } = transaction;
-  const status = { ...(await new Lookup(ledgers, transaction).getStatus(signal)), paymentId };
+  const status = { ...(await new Lookup(ledgers, transaction, isBulk).getStatus(signal)), paymentId };
   if (status.included) return status;
   // This follows the query, so `not_included` stands only for an ID that was still unused after the expiry.
   const found = await findPayment(ledgers, transaction, signal).catch((error: unknown) => {
@@ -91,11 +91,15 @@ export class PaymentWaiter {
     let startLookups: () => void = () => undefined;
     const claim = new Promise<void>((resolve) => (startLookups = resolve));
     const onProgress = (status: Status) => {
-      if (status.included) lookupController.abort();
+      if (status.included) lookupController.abort(CANCELLATION);
       if (status.state !== "not_included") this.#reportStatus(status);
     };
     const options = { ...this.#options, signal: waitController.signal, onProgress };
-    const waiter = new Waiter(new Lookup(this.#ledgers, transaction), options, isSubmitting ? transaction.encoded : undefined, startLookups);
+    const waiter = new Waiter(new Lookup(this.#ledgers, transaction), options, {
+      encoded: isSubmitting ? transaction.encoded : undefined,
+      onPaymentIdClaim: startLookups,
+      needsEveryState: !!this.#options.onProgress,
+    });
     const removeListener = onAbort(this.#options.signal, (reason) => waitController.abort(reason));
     const ownResult = waiter.run();
     const findWinner = async () => {
@@ -109,8 +113,8 @@ export class PaymentWaiter {
       return await Promise.race([ownResult, findWinner()]);
     } finally {
       removeListener();
-      waitController.abort();
-      lookupController.abort();
+      waitController.abort(CANCELLATION);
+      lookupController.abort(CANCELLATION);
     }
   }
 

@@ -1,10 +1,18 @@
-import { RejectionError } from "./errors.ts";
+import { RejectionError, sanitizeText } from "./errors.ts";
+import { type Fields, parseFields } from "./transport.ts";
 
 /** One endpoint's unconfirmed rejection. */
 export interface Rejection {
   code: string;
   field: string;
   reason: string;
+}
+
+/** Returns the rejection of a SubmitResult, or null. */
+export function parseRejection({ rejection }: Fields): Rejection | null {
+  if (!rejection) return null;
+  const { code, field, reason } = parseFields(rejection);
+  return { code: sanitizeText(code), field: sanitizeText(field), reason: sanitizeText(reason) };
 }
 
 /**

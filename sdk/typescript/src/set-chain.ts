@@ -1,10 +1,11 @@
 // The validator sets that follow from the network file's by signed changes.
 
 import { utf8ToBytes } from "@noble/hashes/utils.js";
+import { hex } from "@scure/base";
 import { computeHash, encodeUint, HASH_SIZE, requireEqual, requireValid } from "./codec.ts";
 import { UntrustedSetError } from "./errors.ts";
 import { type Header, verifyHeader } from "./header.ts";
-import type { LedgerConfig } from "./network.ts";
+import type { LedgerCheckpoint, LedgerConfig } from "./network.ts";
 import { ValidatorSet } from "./validators.ts";
 
 /** Bounds the chain that a party with retired keys can make a client follow and store. */
@@ -18,16 +19,17 @@ export class KnownSets {
   readonly ledger: LedgerConfig;
   /** The highest set change that each set is known to have signed. */
   readonly changeHeights = new Map<string, bigint>();
-  readonly #pinned: ValidatorSet;
+  /** The sets of the network file and of its checkpoint. */
+  readonly #pinned: ValidatorSet[];
   readonly #later = new Map<string, ValidatorSet>();
 
   constructor(ledger: LedgerConfig) {
     this.ledger = ledger;
-    this.#pinned = new ValidatorSet(ledger.validators);
+    this.#pinned = [ledger, ledger.checkpoint].flatMap((anchor) => (anchor ? new ValidatorSet(anchor.validators) : []));
   }
 
   findSet(hash: string): ValidatorSet | undefined {
-    return hash === this.#pinned.hash ? this.#pinned : this.#later.get(hash);
+    return this.#pinned.find((set) => set.hash === hash) ?? this.#later.get(hash);
   }
 
   getSet(hash: string): ValidatorSet {
@@ -49,16 +51,27 @@ export class KnownSets {
   }
 }
 
-/** Follows one party's list of a ledger's set changes, from the first one on. */
+/** A point in the list of a ledger's set changes: the height of a block, and the set_chain_hash of its trailer. */
+export type ChainPosition = Pick<LedgerCheckpoint, "height" | "setChainHash">;
+
+export const CHAIN_START: ChainPosition = { height: 0n, setChainHash: "00".repeat(HASH_SIZE) };
+
+/** Follows one party's list of a ledger's set changes. Its start decides what is downloaded, and not what is trusted. */
 export class SetChain {
   /** The height of the last applied change. */
-  height = 0n;
+  height: bigint;
   readonly #sets: KnownSets;
-  #chainHash: Uint8Array = new Uint8Array(HASH_SIZE);
+  #chainHash: Uint8Array;
   #changeCount = 0;
 
-  constructor(sets: KnownSets) {
+  constructor(sets: KnownSets, start = CHAIN_START) {
     this.#sets = sets;
+    this.height = start.height;
+    this.#chainHash = hex.decode(start.setChainHash);
+  }
+
+  get position(): ChainPosition {
+    return { height: this.height, setChainHash: hex.encode(this.#chainHash) };
   }
 
   applyChange(change: Header): void {

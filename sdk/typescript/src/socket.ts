@@ -3,15 +3,23 @@
 
 import { requireValid } from "./codec.ts";
 import { toError } from "./errors.ts";
-import { onAbort } from "./timers.ts";
-import { convertFailure, type Fields, MAX_RESPONSE_SIZE, parseFields, parseJson } from "./transport.ts";
+import { onAbort, sleep } from "./timers.ts";
+import { convertFailure, type Fields, MAX_RESPONSE_SIZE, parseBytes, parseFields, parseJson, parseList } from "./transport.ts";
 
 /** Spans the steps of one transfer. Closing then frees the gateway's connection, and lets a Node.js process exit. */
 const IDLE_TIMEOUT_MS = 2000;
-/** A watch may be silent, but a connection that delivers nothing for this long after a query has lost its path. */
+/** A watch may be silent, but a connection that delivers nothing for this long after a query or a probe has lost its path. */
 const SILENCE_TIMEOUT_MS = 10_000;
-/** Exceeds the number of states that a watch can report. */
-const MAX_UNREAD_RESPONSES = 16;
+/** Exceeds the number of states that a watch can report, with some evidence. */
+const MAX_UNREAD_RESPONSES = 32;
+const HEADER_SLOT_COUNT = 8;
+/** The close code with which a gateway answers a request that has a field of a later release. Over HTTP it ignores those. */
+const CLOSE_INVALID_PAYLOAD = 1007;
+
+/** The key under which an update has the headers that its proof can name by index. No JSON from a gateway can set it. */
+export const HEADER_SLOTS = Symbol("header slots");
+
+export type Update = Fields & { [HEADER_SLOTS]?: readonly unknown[] };
 
 /** The part of the WebSocket API that the client uses. The package `ws` implements it too. */
 export type WebSocketClass = new (url: string) => {
@@ -21,7 +29,7 @@ export type WebSocketClass = new (url: string) => {
   close(): void;
 };
 
-/** The socket did not open. The WebSocket API does not reveal why. */
+/** The socket did not open, for which the WebSocket API reveals no reason, or it cannot carry the requests of this client. */
 export class NoSocketError extends Error {}
 
 interface PendingRequest {
@@ -31,18 +39,23 @@ interface PendingRequest {
 
 /** One connection, which multiplexes requests until it is closed. */
 export class WalletSocket {
+  /** Whether the gateway has closed the socket because it could not decode a request. */
+  isIncompatible = false;
   readonly #socket: InstanceType<WebSocketClass>;
   readonly #requests = new Map<number, PendingRequest>();
   /** The messages that wait for the socket to open. It is undefined from then on. */
   #unsent?: string[] = [];
   #nextRequestId = 1;
+  /** The headers that the gateway has sent, in base64. Unread updates refer to it, so it is replaced and never modified. */
+  #headerSlots: readonly unknown[] = [];
+  #holdCount = 0;
+  readonly #closeController = new AbortController();
   #idleTimer?: ReturnType<typeof setTimeout>;
   #silenceTimer?: ReturnType<typeof setTimeout>;
-  #closeReason?: Error;
 
   constructor(gatewayUrl: string, WebSocket: WebSocketClass) {
     try {
-      this.#socket = new WebSocket(`${gatewayUrl.replace(/^http/i, "ws")}/v1/wallet?encoding=json`);
+      this.#socket = new WebSocket(`${gatewayUrl.replace(/^http/i, "ws")}/v1/wallet?encoding=json&headers=slots`);
     } catch {
       // The cause can repeat the URL with its credentials.
       throw new NoSocketError("the page may not open the socket");
@@ -53,7 +66,10 @@ export class WalletSocket {
     });
     this.#socket.addEventListener("message", ({ data }) => this.#deliverResponse(data));
     for (const type of ["close", "error"] as const) {
-      this.#socket.addEventListener(type, () => this.#close(this.#unsent ? new NoSocketError("the socket did not open") : new Error("the socket was closed")));
+      this.#socket.addEventListener(type, (event?: { code?: number }) => {
+        this.isIncompatible ||= event?.code === CLOSE_INVALID_PAYLOAD;
+        this.#close(this.#unsent || this.isIncompatible ? new NoSocketError("the socket is not usable") : new Error("the socket was closed"));
+      });
     }
   }
 
@@ -62,7 +78,7 @@ export class WalletSocket {
   }
 
   get isClosed(): boolean {
-    return this.#closeReason !== undefined;
+    return this.#closeController.signal.aborted;
   }
 
   /** Yields the WalletResponses to a WalletRequest. */
@@ -75,7 +91,8 @@ export class WalletSocket {
     try {
       signal.throwIfAborted();
       this.#sendMessage({ requestId, ...request });
-      if (!("watch" in request) && !this.isClosed) this.#silenceTimer ??= setTimeout(() => this.#close(new Error("the socket is silent")), SILENCE_TIMEOUT_MS);
+      const needsAnswer = !("watch" in request) || parseFields(request.watch).explainAfterMs === 0;
+      if (needsAnswer && !this.isClosed) this.#silenceTimer ??= setTimeout(() => this.#close(new Error("the socket is silent")), SILENCE_TIMEOUT_MS);
       for (;;) {
         signal.throwIfAborted();
         const response = pending.responses.shift();
@@ -83,9 +100,8 @@ export class WalletSocket {
         if (response) {
           yield response;
           if (!response.hasMore) return;
-        } else if (this.#closeReason) {
-          throw this.#closeReason;
         } else {
+          this.#closeController.signal.throwIfAborted();
           await new Promise<void>((resolve) => (pending.wakeReader = resolve));
         }
       }
@@ -95,13 +111,47 @@ export class WalletSocket {
     }
   }
 
+  /** Keeps the socket open for durationMs, also without a request. It throws once the socket closes or signal aborts. */
+  async holdOpen(durationMs: number, signal: AbortSignal): Promise<void> {
+    const controller = new AbortController();
+    const removeListeners = [signal, this.#closeController.signal].map((source) => onAbort(source, (reason) => controller.abort(reason)));
+    clearTimeout(this.#idleTimer);
+    this.#holdCount++;
+    try {
+      await sleep(durationMs, controller.signal);
+    } finally {
+      removeListeners.forEach((removeListener) => removeListener());
+      this.#holdCount--;
+      this.#closeIfIdle(signal.aborted ? 0 : IDLE_TIMEOUT_MS);
+    }
+  }
+
   /** A gateway whose only request is abandoned is either no longer needed or unresponsive, which no ping would reveal. */
   #endRequest(requestId: number, isWatch: boolean): void {
     const isAbandoned = this.#requests.delete(requestId);
+    if (isAbandoned && isWatch && !this.isClosed) this.#sendMessage({ requestId, cancel: {} });
+    this.#closeIfIdle(isAbandoned ? 0 : IDLE_TIMEOUT_MS);
+  }
+
+  #closeIfIdle(delayMs: number): void {
     clearTimeout(this.#idleTimer);
-    if (this.isClosed) return;
-    if (this.#requests.size === 0) this.#idleTimer = setTimeout(() => this.#close(new Error("the socket is idle")), isAbandoned ? 0 : IDLE_TIMEOUT_MS);
-    else if (isAbandoned && isWatch) this.#sendMessage({ requestId, cancel: {} });
+    if (!this.isClosed && this.#requests.size + this.#holdCount === 0) this.#idleTimer = setTimeout(() => this.#close(new Error("the socket is idle")), delayMs);
+  }
+
+  /** Stores the new headers of response, and replaces each index in it by its header. The indexes in a proof stay. */
+  #expandHeaders(response: Fields): void {
+    for (const slot of parseList(response.headers, HEADER_SLOT_COUNT)) {
+      const { index = 0, header } = parseFields(slot);
+      requireValid(Number.isInteger(index) && Number(index) >= 0 && Number(index) < HEADER_SLOT_COUNT, `a header slot is not below ${HEADER_SLOT_COUNT}`);
+      this.#headerSlots = Object.assign([...this.#headerSlots], { [Number(index)]: header });
+    }
+    const update: Update = parseFields(response.update);
+    update[HEADER_SLOTS] = this.#headerSlots;
+    for (const holder of [...parseList(parseFields(response.tips).tips, 2), response.balances, update.evidence]) {
+      const fields = parseFields(holder);
+      // One byte takes four characters. An index without a header stays, and fails to decode.
+      if (typeof fields.header === "string" && fields.header.length === 4) fields.header = this.#headerSlots[parseBytes(fields.header)[0]] ?? fields.header;
+    }
   }
 
   #sendMessage(message: Fields): void {
@@ -115,9 +165,12 @@ export class WalletSocket {
     try {
       requireValid(typeof data === "string" && data.length <= MAX_RESPONSE_SIZE, `a message is not text, or exceeds ${MAX_RESPONSE_SIZE} bytes`);
       const response = parseJson(data);
+      this.#expandHeaders(response);
       const requestId = Number(response.requestId);
       const pending = this.#requests.get(requestId);
       if (!pending) return;
+      // Later evidence replaces earlier evidence that a slow reader has not seen.
+      if (pending.responses.length > MAX_UNREAD_RESPONSES / 2 && parseFields(pending.responses.at(-1)?.update).evidence) pending.responses.pop();
       requireValid(pending.responses.push(response) <= MAX_UNREAD_RESPONSES, `request ${requestId} has more than ${MAX_UNREAD_RESPONSES} unread responses`);
       if (!response.hasMore) this.#requests.delete(requestId);
       pending.wakeReader?.();
@@ -128,7 +181,7 @@ export class WalletSocket {
 
   #close(reason: Error): void {
     if (this.isClosed) return;
-    this.#closeReason = reason;
+    this.#closeController.abort(reason);
     clearTimeout(this.#idleTimer);
     clearTimeout(this.#silenceTimer);
     this.#socket.close();

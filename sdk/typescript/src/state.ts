@@ -10,6 +10,8 @@ import { Message } from "./protobuf.ts";
 export const PARAMETERS_KEY = Uint8Array.of(6);
 export const VERSION_KEY = Uint8Array.of(11);
 const COMMITMENT_KEY_PREFIX = 1;
+const RECEIPT_KEY_PREFIX = 3;
+const RECEIVE_STATE_KEY_PREFIX = 4;
 const SEQUENCE_KEY_PREFIX = 9;
 export const MAX_DENOMS = 256;
 const MAX_STATE_PROOF_SIZE = 80 << 10;
@@ -87,12 +89,23 @@ function verifyAbsence(protocolRoot: Uint8Array, key: Uint8Array, proof: Uint8Ar
   requireValid(isAdjacent && left.key < hex.encode(key) && hex.encode(key) < right.key, "the proof's neighbors do not enclose the key");
 }
 
-export function buildCommitmentKey({ streamId, batchIndex }: { streamId: bigint; batchIndex: bigint }): Uint8Array {
-  const key = new DataView(new ArrayBuffer(17));
-  key.setUint8(0, COMMITMENT_KEY_PREFIX);
-  key.setBigUint64(1, streamId);
-  key.setBigUint64(9, batchIndex);
+function buildStateKey(prefix: number, ...numbers: bigint[]): Uint8Array {
+  const key = new DataView(new ArrayBuffer(1 + 8 * numbers.length));
+  key.setUint8(0, prefix);
+  numbers.forEach((number, index) => key.setBigUint64(1 + 8 * index, number));
   return new Uint8Array(key.buffer);
+}
+
+export function buildCommitmentKey({ streamId, batchIndex }: { streamId: bigint; batchIndex: bigint }): Uint8Array {
+  return buildStateKey(COMMITMENT_KEY_PREFIX, streamId, batchIndex);
+}
+
+export function buildReceiptKey({ streamId, batchIndex }: { streamId: bigint; batchIndex: bigint }): Uint8Array {
+  return buildStateKey(RECEIPT_KEY_PREFIX, streamId, batchIndex);
+}
+
+export function buildReceiveStateKey({ streamId }: { streamId: bigint }): Uint8Array {
+  return buildStateKey(RECEIVE_STATE_KEY_PREFIX, streamId);
 }
 
 export function buildSequenceKey(address: Uint8Array): Uint8Array {
@@ -126,6 +139,10 @@ export function verifyVersion(protocolRoot: Uint8Array, value: Uint8Array, proof
 /** Returns the denoms of the encoded parameters, in the order of their indexes. */
 export function verifyDenoms(protocolRoot: Uint8Array, parameters: Uint8Array, proof: Uint8Array): Denom[] {
   verifyEntry(protocolRoot, { key: PARAMETERS_KEY, value: parameters }, proof);
+  return decodeDenoms(parameters);
+}
+
+export function decodeDenoms(parameters: Uint8Array): Denom[] {
   return decodeWhole(parameters, readDenoms);
 }
 

@@ -6,6 +6,7 @@ import { isOutOfRange, UnavailableError } from "./errors.ts";
 import { MAX_EVENTS_SIZE, verifyBlockEvents } from "./events.ts";
 import { getCommitTime } from "./header.ts";
 import type { Ledger } from "./ledger.ts";
+import { getSlot } from "./network.ts";
 import type { Denom } from "./state.ts";
 import { EVENT } from "./transfer-proof.ts";
 import { parseFields, parseList } from "./transport.ts";
@@ -30,15 +31,14 @@ function requireUnavailable(error: unknown): undefined {
  * verified. The slot number alone would include every slot that the ledger has ever skipped.
  */
 export async function estimateTip(source: Ledger, destination: Ledger, signal?: AbortSignal): Promise<{ height: bigint; value?: Denom[] }> {
-  const tip = await destination.getTip({ signal, hasFallback: true }).catch(requireUnavailable);
+  const tip = (await destination.getRelayedTip(signal)) ?? (await destination.getTip({ signal, hasFallback: true }).catch(requireUnavailable));
   if (tip) return tip;
   const update = await findLatestClientUpdate(source, signal).catch(requireUnavailable);
   if (!update) return destination.getSigningTip(undefined, signal);
-  const { genesisTimeMs, blockIntervalMs } = destination.config;
-  const getSlot = (timeMs: number) => BigInt(Math.max(0, Math.floor((timeMs - genesisTimeMs) / blockIntervalMs)));
+  const findSlot = (timeMs: number) => BigInt(getSlot(destination.config, timeMs));
   // A clock that is behind would shorten the timeout.
-  const slot = getSlot(Math.max(Date.now(), update.tipTimeMs));
-  return { height: selectMin(slot, update.clientHeight + slot - selectMin(slot, getSlot(update.timeMs))) };
+  const slot = findSlot(Math.max(Date.now(), update.tipTimeMs));
+  return { height: selectMin(slot, update.clientHeight + slot - selectMin(slot, findSlot(update.timeMs))) };
 }
 
 /** The source counts MAX_TIMEOUT_MS from its light client's height, so a timeout near that is shorter by the client's lag. */

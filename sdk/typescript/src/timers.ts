@@ -1,5 +1,8 @@
 import { OverloadError } from "./errors.ts";
 
+/** The reason of every abort that no caller sees. The default reason captures a stack trace each time. */
+export const CANCELLATION = new Error("the task is no longer needed");
+
 /** Concurrent calls share one event listener per signal, because Node.js warns about more than ten. */
 const abortCallbacks = new WeakMap<AbortSignal, Set<() => void>>();
 

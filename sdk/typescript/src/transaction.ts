@@ -3,8 +3,9 @@
 import { concatBytes, randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 import { ADDRESS_SIZE, computeHash, decodeWhole, encodeAmount, encodeString, encodeUint, PUBLIC_KEY_SIZE, Reader, requireValid, SIGNATURE_SIZE } from "./codec.ts";
+import { isValidSignature } from "./ed25519.ts";
 import { RejectionError, toError } from "./errors.ts";
-import { formatAddress, getAddress, isValidSignature, parseAddress, type Signer } from "./keys.ts";
+import { formatAddress, getAddress, parseAddress, type Signer } from "./keys.ts";
 import { type Network, selectRoute } from "./network.ts";
 import { derivePaymentId, OPERATION_CANCEL, PAYMENT_ID_SIZE, type PaymentContent } from "./payment-id.ts";
 import { checkUnusual, type UnusualOptions } from "./unusual.ts";
@@ -143,24 +144,36 @@ export function decodeTransaction(network: Network, encoded: Uint8Array): Signed
   return { ...decoded, ...(sequence && { sequence: { sender, number: sequence.number } }), ...(paymentId && { paymentId }), ...(content && { content }) };
 }
 
+/** Reports whether a transaction that decodeTransaction has accepted is a transfer. */
+export function isTransfer(encoded: Uint8Array): boolean {
+  const reader = new Reader(encoded);
+  readEnvelope(reader);
+  return reader.readByte() === OPERATION_TRANSFER;
+}
+
+/** Reads the fields that precede the operation. */
+function readEnvelope(reader: Reader) {
+  const format = new TextDecoder().decode(reader.readFixed(4));
+  requireValid(["PRT2", "PRT3", "PRT4"].includes(format), "input does not start with PRT2, PRT3 or PRT4");
+  const hasPaymentId = format === "PRT4";
+  const ledgerId = reader.readString();
+  requireValid(!hasPaymentId || reader.readByte() === SINGLE_KEY_MARKER, "the sender is not a single key");
+  return {
+    ledgerId,
+    publicKey: reader.readFixed(PUBLIC_KEY_SIZE),
+    networkId: hex.encode(reader.readHash()),
+    sequence: (hasPaymentId ? reader.readBool() : format === "PRT3") ? { number: reader.readUint(), validFromHeight: reader.readUint() } : undefined,
+    paymentId: hasPaymentId ? hex.encode(reader.readFixed(PAYMENT_ID_SIZE)) : undefined,
+    nonce: reader.readFixed(NONCE_SIZE),
+    validUntilHeight: reader.readUint(),
+  };
+}
+
 function readSignedFields(reader: Reader, network: Network) {
   try {
-    const format = new TextDecoder().decode(reader.readFixed(4));
-    requireValid(["PRT2", "PRT3", "PRT4"].includes(format), "input does not start with PRT2, PRT3 or PRT4");
-    const hasPaymentId = format === "PRT4";
-    const ledgerId = reader.readString();
-    requireValid(!hasPaymentId || reader.readByte() === SINGLE_KEY_MARKER, "the sender is not a single key");
-    const fields = {
-      ledgerId,
-      publicKey: reader.readFixed(PUBLIC_KEY_SIZE),
-      networkId: hex.encode(reader.readHash()),
-      sequence: (hasPaymentId ? reader.readBool() : format === "PRT3") ? { number: reader.readUint(), validFromHeight: reader.readUint() } : undefined,
-      paymentId: hasPaymentId ? hex.encode(reader.readFixed(PAYMENT_ID_SIZE)) : undefined,
-      nonce: reader.readFixed(NONCE_SIZE),
-      validUntilHeight: reader.readUint(),
-    };
+    const fields = readEnvelope(reader);
     requireValid(!/^0+$/.test(fields.paymentId ?? ""), "payment_id is zero");
-    return { ...fields, content: hasPaymentId ? decodeWhole(reader.remaining, (operation) => readContent(operation, network, ledgerId)) : undefined };
+    return { ...fields, content: fields.paymentId ? decodeWhole(reader.remaining, (operation) => readContent(operation, network, fields.ledgerId)) : undefined };
   } catch (error) {
     throw error instanceof RejectionError ? error : new RejectionError("malformed", `transaction: ${toError(error).message}`);
   }

@@ -3,7 +3,7 @@
 import { hex } from "@scure/base";
 import { ADDRESS_SIZE, decodeWhole, Reader, requireEqual, requireValid } from "./codec.ts";
 import { findDeclineCause, INBOUND_HISTORY_KEY } from "./decline.ts";
-import { decodeHeader, getCommitTime, requireVersion2, type TrustedHeader } from "./header.ts";
+import { decodeHeader, getCommitTime, parseTrustedHeader, requireVersion2, type TrustedHeader } from "./header.ts";
 import { formatAddress } from "./keys.ts";
 import { computePathRoot, hashLeaf, type MerklePath, readPath } from "./merkle.ts";
 import { OPERATION_CANCEL } from "./payment-id.ts";
@@ -39,11 +39,14 @@ export interface ConditionalStatus {
   location?: PacketLocation;
 }
 
-/** Checks everything in a transfer proof except its headers, which the caller must verify. */
-export function readTransferProof(encoded: Uint8Array, route: Route & { destinationIntervalMs: number }): ConditionalStatus {
+/**
+ * Maps a transfer proof to the state that it shows. It checks everything except the headers, which the caller must verify.
+ * headerSlots has the headers, in base64, that a proof from a socket may name by their index.
+ */
+export function readTransferProof(encoded: Uint8Array, route: Route & { destinationIntervalMs: number }, headerSlots: readonly unknown[] = []): ConditionalStatus {
   return decodeWhole(encoded, (reader) => {
     reader.readFormat("PRP1");
-    const header = readHeader(reader);
+    const header = readHeader(reader, headerSlots);
     const inclusion = readEntry(reader, header, EVENT.transactionsIncluded).entry;
     const id = inclusion.readHash();
     const operation = inclusion.readByte();
@@ -67,7 +70,7 @@ export function readTransferProof(encoded: Uint8Array, route: Route & { destinat
     status.state = "saved";
     status.payment = packet.payment;
     if (reader.readBool()) {
-      const outcomeHeader = readHeader(reader);
+      const outcomeHeader = readHeader(reader, headerSlots);
       const outcome = readOutcome(readEntry(reader, outcomeHeader, EVENT.batchReceived, EVENT.batchSettled), packet);
       requireValid(outcome, `the outcome does not include packet ${packet.packetIndex}`);
       const ledgerId = outcome === "credited" ? route.destinationId : route.sourceId;
@@ -102,8 +105,10 @@ function readDecline(reader: Reader, packet: ProvenPacket, blockIntervalMs: numb
   return { cause: findDeclineCause(history, { denom, hasPredecessor: packet.isOrdered && sequence > 0n }, height), height, refundTime };
 }
 
-function readHeader(reader: Reader): TrustedHeader {
-  const header = decodeHeader(reader.readBytes());
+function readHeader(reader: Reader, headerSlots: readonly unknown[] = []): TrustedHeader {
+  const encoded = reader.readBytes();
+  if (encoded.length === 1) return parseTrustedHeader(headerSlots[encoded[0]]);
+  const header = decodeHeader(encoded);
   requireVersion2(header);
   return header;
 }

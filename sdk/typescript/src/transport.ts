@@ -9,7 +9,7 @@ import { onAbort, runWithTimeout } from "./timers.ts";
 export const REQUEST_TIMEOUT_MS = 5000;
 /** Each received byte extends that timeout at this rate, so a large response needs only 512 kbit/s. */
 const MIN_BYTES_PER_MS = 64;
-/** Fits the largest transfer proof or pair of tips in base64. It also bounds a whole stream. */
+/** Fits the largest transfer proof or pair of tips in base64. It also bounds each message of a stream. */
 export const MAX_RESPONSE_SIZE = 512 << 10;
 /** An envelope is one byte of flags and a 4-byte big-endian size. */
 const ENVELOPE_SIZE = 5;
@@ -99,7 +99,7 @@ class Exchange {
         if (!chunk) break;
         bufferedSize += chunk.length;
         this.#receivedSize += chunk.length;
-        requireValid(this.#receivedSize <= this.#maxSize, `response exceeds ${this.#maxSize} bytes`);
+        requireValid(bufferedSize <= this.#maxSize, `response exceeds ${this.#maxSize} bytes`);
         chunks.push(chunk);
       }
       if (chunks.length > 1) this.buffered = joinChunks(chunks, bufferedSize);

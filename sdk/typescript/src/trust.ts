@@ -61,7 +61,10 @@ export class ClaimTracker {
   }
 
   recordClaim(party: Party, claim: Claim): void {
-    this.#claims.set(`${party.isOperator} ${party.index}`, { ...claim, party });
+    const key = `${party.isOperator} ${party.index}`;
+    const knownTimeMs = this.#claims.get(key)?.requestTimeMs ?? -Infinity;
+    // Answers overtake each other. A known claim from the future is from before the clock was set back.
+    if (knownTimeMs <= claim.requestTimeMs || knownTimeMs > Date.now()) this.#claims.set(key, { ...claim, party });
   }
 
   /** Reports whether claim is about a block that a later set is known to have followed, or about no block. */

@@ -1,214 +1,347 @@
-// The retry rule of a wait: send, copy once to a second endpoint, and send again at another gateway whenever the next
-// state is overdue. client/internal/wait is the same in Go, gives the reasons, and has the shared test cases.
+// Decides when a waiting wallet asks another endpoint. It reads no network and no clock. The Go package internal/waitrule
+// is the same state machine, and its testdata/cases.json holds the cases that both must pass.
+//
+// A wallet keeps one watch, the primary, which submits the transaction and reports each proven state. The block schedule
+// says when the next state is due. Only evidence moves that deadline: the operators' receipt for the submission, or a
+// signed header that explains the wait. A wallet whose deadline passes keeps its primary, and starts a probe at each other
+// operator in turn. The first watch that has a new state or evidence becomes the primary. After one round of answers
+// without either, the wallet backs off.
+//
+// A wait has at most two watches. Nothing here decides a result: only proofs and quorums do.
 
-import { hasCause, OverloadError, toError, UnavailableError } from "./errors.ts";
-import { onAbort, runWithTimeout, sleep } from "./timers.ts";
-import { computeCopyDelay, computePingDelay, Deadline, OVERDUE_DELAY_MS, type Stage, type Timing } from "./wait-deadline.ts";
+import { MAX_OUTAGE_BACKOFF_MS, MAX_OVERLOAD_BACKOFF_MS, MIN_BACKOFF_MS } from "./backoff.ts";
+import {
+  computeCopyTime, computeDeadline, computeDeferredDeadline, computeEvidenceExpiry, type Deadline, EVIDENCE_LEAD_TIME_MS, findNextSlot,
+  isLaterStage, NO_TIME, OVERDUE_DELAY_MS, type Stage, SUBMISSION_LEAD_TIME_MS, type WaitConfig,
+} from "./wait-schedule.ts";
 
-const OVERLAP_DURATION_MS = 3000;
-const PING_TIMEOUT_MS = 3000;
+/** Follows the second refusal of a transaction. */
+const MIN_REFUSAL_BACKOFF_MS = 1000;
+/** Applies once a proof lacks only its confirmation. */
+const MAX_CONFIRMATION_BACKOFF_MS = 4000;
+/** How many probes answer without progress, from the last of the first round on, before a quorum is asked for the reason. */
 const ANSWERS_PER_QUERY = 6;
+/** How many watches end with `unproven` before a quorum is asked. One may be a lie. */
 const CLAIMS_PER_QUERY = 2;
 
-/** A gateway claims a state that has no proof, such as a rejection. */
-export class UnprovenError extends Error {}
+/** The task that an event comes from. A wait runs at most one of each role. The timer has the role `query`. */
+export type Role = "query" | "primary" | "probe";
 
-/** A running watch. */
-export interface Watch<Endpoint, Status> {
-  endpoint: Endpoint;
-  /** A replacement must call reportAnswer first. */
-  isReplacement: boolean;
-  signal: AbortSignal;
-  /** needsQuery means that the endpoint claims a height at which the transaction has expired. */
-  reportAnswer: (needsQuery: boolean) => void;
-  reportStatus: (status: Status) => void;
+/**
+ * How a watch has ended. With `overload` the endpoint refuses work, with `unproven` it claims a state without a proof,
+ * and with `unconfirmed` it has a proof, but no quorum could be asked for the validator set.
+ */
+export type FailureKind = "failure" | "overload" | "unproven" | "unconfirmed";
+
+export type Occurrence =
+  /** `receipt`: a quorum of operators has signed for the submission. `silence`: the primary has missed a ping. */
+  | { kind: "timer" | "receipt" | "silence" | FailureKind }
+  /** An endpoint has responded without a new state. With isPastLastHeight, it claims a height at which the transaction has expired or timed out. */
+  | { kind: "answer"; isValidator?: boolean; isPastLastHeight?: boolean }
+  /** A later stage is proven. blockTime is that of the block that has started it, or NO_TIME. */
+  | { kind: "progress"; stage: Stage; blockTime: number }
+  /** A signed header of the ledger that decides the next state. With provesAbsence, no block up to it has that state. */
+  | { kind: "evidence"; blockTime: number; signedTime: number; provesAbsence: boolean };
+
+/** jitter is a random number in [0, 1). */
+export type WaitEvent = Occurrence & { role: Role; time: number; jitter: number };
+
+/** The caller performs the actions in the order of the fields. */
+export interface Actions {
+  /** Ends the primary watch, and makes the probe the primary. */
+  promoteProbe?: boolean;
+  cancelProbe?: boolean;
+  /** Ends any probe, and starts one at the next endpoint. */
+  startProbe?: boolean;
+  /** Submits the transaction to another operator, without a watch. */
+  sendCopy?: boolean;
+  /** Tests the connection of the primary watch. */
+  sendPing?: boolean;
+  /** Asks a quorum for the status, unless a query is running. */
+  startQuery?: boolean;
+  /** No watch is left for a transaction that is not included. */
+  reportOutage?: boolean;
 }
 
-/** The requests of one wait. */
-export interface Transaction<Endpoint, Status> {
-  selectEndpoint(previous?: Endpoint): Endpoint;
-  /** Runs until it fails or is aborted. */
-  runWatch(watch: Watch<Endpoint, Status>): Promise<never>;
-  /** Settles once the endpoint of a running watch has responded in any way, or when signal aborts. */
-  ping(watched: Endpoint, signal: AbortSignal): Promise<unknown>;
-  sendCopy(watched: Endpoint, signal: AbortSignal): Promise<unknown>;
-  /** Returns the status that a quorum gives. An error ends the wait. */
-  queryStatus(signal: AbortSignal): Promise<Status>;
-  /** Merges a status that source, or else a query, gave. */
-  recordStatus(status: Status, source?: Endpoint): { stage: Stage; includedTime: number };
+/** The requests since the wait last made progress or was explained. */
+class Attempts {
+  /** When the deadline first passed. */
+  overdueTime = NO_TIME;
+  /** When the latest round of probes began. */
+  roundTime = NO_TIME;
+  /** Starts the current backoff. Each delay is as long as the failures have lasted. */
+  failureTime = NO_TIME;
+  answerCount = 0;
+  claimCount = 0;
+  hasFailed = false;
+  hasProof = false;
+  /** Whether the primary has responded since the last round. */
+  hasPrimaryAnswered = false;
 }
 
-interface Task<Endpoint> {
-  endpoint: Endpoint;
-  controller: AbortController;
+/** Returns between 0.5 and 1.5 times meanDelayMs. */
+function applyJitter({ jitter }: WaitEvent, meanDelayMs: number): number {
+  return (0.5 + jitter) * meanDelayMs;
 }
 
-export class WaitRunner<Endpoint, Status> {
-  readonly #transaction: Transaction<Endpoint, Status>;
-  readonly #timing: Timing;
-  readonly #deadline: Deadline;
-  /** The controllers of everything that is running. */
-  readonly #controllers = new Set<AbortController>();
-  #endWait: (error?: Error) => void = () => undefined;
-  #timer?: ReturnType<typeof setTimeout>;
-  /** The latest watch that has answered, or the first one. */
-  #current?: Task<Endpoint>;
-  /** A watch that has not answered yet. */
-  #replacement?: Task<Endpoint>;
-  #query?: AbortController;
-  #lastEndpoint: Endpoint;
-  #answerCount = 0;
-  #claimCount = 0;
+/** The state of one wallet's wait for one transaction. */
+export class WaitRule {
+  readonly #config: WaitConfig;
+  readonly #startTime: number;
+  #stage: Stage = "inclusion";
+  #deadline: Deadline = { dueTime: NO_TIME, slackEndTime: NO_TIME };
+  /** A time up to which no block has the next state. */
+  #checkedTime = NO_TIME;
+  #hasPrimary = true;
+  #hasReceipt = false;
+  #probe: "absent" | "started" | "answered" = "absent";
+  /** When a second operator gets the transaction. */
+  #copyTime = NO_TIME;
+  #pingTime = NO_TIME;
+  /** Replaces the deadline while a probe has not answered or after a failure. */
+  #retryTime = NO_TIME;
+  #attempts = new Attempts();
 
-  constructor(transaction: Transaction<Endpoint, Status>, timing: Timing) {
-    this.#transaction = transaction;
-    this.#timing = timing;
-    this.#deadline = new Deadline(timing);
-    this.#lastEndpoint = transaction.selectEndpoint();
+  /** The primary watch starts at startTime, before the inclusion. */
+  constructor(config: WaitConfig, startTime: number) {
+    this.#config = config;
+    this.#startTime = startTime;
+    this.#startStage(startTime, "inclusion", NO_TIME);
+    this.#copyTime = computeCopyTime(config, startTime);
+    if (config.defersSaved) this.#deadline = computeDeadline(config, "inclusion", startTime, Math.max(startTime, this.#copyTime - SUBMISSION_LEAD_TIME_MS));
   }
 
-  /** Follows the transaction until its stage is `done`, a query fails or signal aborts. */
-  async run(signal?: AbortSignal): Promise<void> {
-    signal?.throwIfAborted();
-    const removeListener = onAbort(signal, () => this.#endWait());
-    const error = await new Promise<Error | undefined>((resolve) => {
-      this.#endWait = (reason) => {
-        clearTimeout(this.#timer);
-        this.#controllers.forEach((controller) => controller.abort());
-        resolve(reason);
-      };
-      this.#current = this.#startWatch(false);
-      this.#resetTimer();
-      this.#sendCopy(this.#createController().signal).catch(() => undefined);
-    });
-    removeListener();
-    if (error) throw error;
-    if (this.#deadline.stage !== "done") signal?.throwIfAborted();
+  get stage(): Stage {
+    return this.#stage;
   }
 
-  /** Starts a query, unless a watch shows the inclusion first, as it does for a transaction of the latest block. */
-  scheduleInclusionQuery(): void {
-    if (this.#controllers.size === 0) return; // The wait has ended.
-    const controller = this.#createController();
-    sleep(OVERDUE_DELAY_MS, controller.signal)
-      .then(() => {
-        if (!controller.signal.aborted && this.#deadline.stage === "inclusion") this.#startQuery();
-      })
-      .catch(() => undefined)
-      .finally(() => controller.abort());
+  /** When the first watch must explain the wait, counted from its start. */
+  get explainDelayMs(): number {
+    const { dueTime } = this.#config.defersSaved ? computeDeferredDeadline(this.#config, this.#startTime) : this.#deadline;
+    return dueTime - this.#startTime - EVIDENCE_LEAD_TIME_MS;
   }
 
-  async #sendCopy(signal: AbortSignal): Promise<void> {
-    await sleep(computeCopyDelay(this.#timing), signal);
-    if (this.#deadline.stage === "inclusion") await this.#transaction.sendCopy(this.#lastEndpoint, signal);
+  /** When the caller must pass the event `timer`. */
+  get wakeTime(): number {
+    return Math.min(...[this.#probeTime, this.#copyTime, this.#pingTime].filter((time) => time !== NO_TIME));
   }
 
-  #createController(): AbortController {
-    const controller = new AbortController();
-    this.#controllers.add(controller);
-    controller.signal.addEventListener("abort", () => this.#controllers.delete(controller));
-    return controller;
+  get #probeTime(): number {
+    return this.#retryTime === NO_TIME ? this.#deadline.dueTime : this.#retryTime;
   }
 
-  /** Calls handler unless its task was aborted. The handler runs callbacks of the user, which may throw or abort. */
-  #handleEvent({ signal }: AbortController, handler: () => void): void {
-    if (signal.aborted) return;
-    try {
-      handler();
-    } catch (error) {
-      this.#endWait(toError(error));
+  /** Advances the wait. The caller must pass no event of a watch that has ended. */
+  handleEvent(event: WaitEvent): Actions {
+    const actions: Actions = {};
+    if (event.kind === "timer") this.#handleTimer(event, actions);
+    else if (event.kind === "answer") this.#handleAnswer(event, actions);
+    else if (event.kind === "receipt") this.#handleReceipt(event, actions);
+    else if (event.kind === "progress") this.#handleProgress(event, actions);
+    else if (event.kind === "evidence") this.#handleEvidence(event, actions);
+    else if (event.kind === "silence") this.#handleSilence(event);
+    else this.#handleFailure(event, actions);
+    return actions;
+  }
+
+  #startStage(time: number, stage: Stage, blockTime: number): void {
+    this.#stage = stage;
+    this.#attempts = new Attempts();
+    this.#copyTime = NO_TIME;
+    this.#pingTime = NO_TIME;
+    // Counting from the block, an endpoint cannot postpone a deadline by reporting that block late.
+    this.#checkedTime = blockTime === NO_TIME ? time : Math.min(blockTime, time);
+    this.#deadline = computeDeadline(this.#config, stage, this.#startTime, this.#checkedTime);
+    this.#allowResponseTime(time);
+  }
+
+  /** Lets a watch report a state that its endpoint already has. */
+  #allowResponseTime(time: number): void {
+    this.#deadline.dueTime = Math.max(this.#deadline.dueTime, time + OVERDUE_DELAY_MS);
+  }
+
+  /** Makes the watch of role the primary, and ends the other. */
+  #keepOnlyWatch(role: Role, actions: Actions): void {
+    actions.promoteProbe = role === "probe";
+    actions.cancelProbe = role === "primary" && this.#probe !== "absent";
+    this.#hasPrimary = true;
+    this.#probe = "absent";
+    this.#retryTime = NO_TIME;
+  }
+
+  #handleProgress({ role, time, stage, blockTime }: WaitEvent & { kind: "progress" }, actions: Actions): void {
+    if (!isLaterStage(stage, this.#stage)) return;
+    if (role !== "query") this.#keepOnlyWatch(role, actions);
+    this.#startStage(time, stage, blockTime);
+  }
+
+  #handleReceipt({ role, time }: WaitEvent, actions: Actions): void {
+    if (this.#hasReceipt || this.#stage !== "inclusion") return;
+    this.#hasReceipt = true;
+    this.#copyTime = NO_TIME;
+    const deferred = computeDeferredDeadline(this.#config, this.#startTime);
+    if (this.#config.defersSaved && deferred.dueTime > this.#deadline.dueTime) {
+      this.#deadline = deferred;
+      this.#attempts.overdueTime = NO_TIME;
     }
-    if (this.#deadline.stage === "done") this.#endWait();
-    // The controller of the copy lasts until the wait ends.
-    if (this.#controllers.size > 0) this.#resetTimer();
+    if (time < this.#deadline.dueTime) this.#keepOnlyWatch(role, actions);
   }
 
-  #resetTimer(): void {
-    clearTimeout(this.#timer);
-    this.#timer = setTimeout(() => {
-      this.#replacement?.controller.abort();
-      this.#lastEndpoint = this.#transaction.selectEndpoint(this.#lastEndpoint);
-      this.#replacement = this.#startWatch(true);
-      this.#deadline.recordReplacement(this.#current !== undefined);
-      this.#resetTimer();
-    }, this.#deadline.delayMs);
+  #handleEvidence(event: WaitEvent & { kind: "evidence" }, actions: Actions): void {
+    const blockTime = Math.min(event.blockTime, event.time);
+    if (event.provesAbsence) this.#checkedTime = Math.max(this.#checkedTime, blockTime);
+    const schedule = this.#stage === "credit" ? this.#config.destination : this.#config.source;
+    const expiry = computeEvidenceExpiry(schedule, blockTime, Math.min(event.signedTime, event.time));
+    const { overdueTime, claimCount, hasProof } = this.#attempts;
+    const explainedTime = overdueTime === NO_TIME ? this.#deadline.dueTime - OVERDUE_DELAY_MS / 2 : NO_TIME;
+    if (blockTime > this.#checkedTime || expiry <= Math.max(event.time, explainedTime)) return;
+    // Wallets that share evidence must not all start their probes at its expiry.
+    this.#deadline = { dueTime: expiry + event.jitter * OVERDUE_DELAY_MS, slackEndTime: NO_TIME };
+    this.#pingTime = NO_TIME;
+    this.#attempts = Object.assign(new Attempts(), { claimCount, hasProof });
+    this.#keepOnlyWatch(event.role, actions);
   }
 
-  #startWatch(isReplacement: boolean): Task<Endpoint> {
-    const controller = this.#createController();
-    const task = { endpoint: this.#lastEndpoint, controller };
-    this.#transaction
-      .runWatch({
-        endpoint: task.endpoint,
-        isReplacement,
-        signal: controller.signal,
-        reportAnswer: (needsQuery) => this.#handleEvent(controller, () => this.#recordAnswer(task, needsQuery)),
-        reportStatus: (status) => this.#handleEvent(controller, () => this.#recordStatus(status, task)),
-      })
-      .catch((error: unknown) => this.#handleEvent(controller, () => this.#recordFailure(task, error)));
-    return task;
+  #handleSilence({ time }: WaitEvent): void {
+    this.#deadline.dueTime = time;
+    this.#attempts.hasPrimaryAnswered = false;
   }
 
-  #startQuery(): void {
-    if (this.#query && !this.#query.signal.aborted) return;
-    const controller = this.#createController();
-    this.#query = controller;
-    this.#transaction
-      .queryStatus(controller.signal)
-      .then((status) => this.#handleEvent(controller, () => this.#recordStatus(status)))
-      .catch((error: unknown) => this.#handleEvent(controller, () => this.#endWait(toError(error))))
-      .finally(() => controller.abort());
-  }
-
-  #recordAnswer(task: Task<Endpoint>, needsQuery: boolean): void {
-    const replaced = this.#current;
-    if (replaced && this.#deadline.stage === "inclusion") this.#endOverlap(replaced).catch(() => undefined);
-    else replaced?.controller.abort();
-    this.#current = task;
-    this.#replacement = undefined;
-    if (this.#deadline.recordAnswer()) this.#pingUntilSilent(task).catch(() => undefined);
-    if (++this.#answerCount % ANSWERS_PER_QUERY === 0 || needsQuery) this.#startQuery();
-  }
-
-  async #pingUntilSilent({ endpoint, controller }: Task<Endpoint>): Promise<void> {
-    const isPingMissed = async (signal: AbortSignal) => {
-      await this.#transaction.ping(endpoint, signal).catch(() => undefined);
-      return signal.aborted;
-    };
-    do {
-      await sleep(computePingDelay(this.#timing), controller.signal);
-    } while (!(await runWithTimeout(PING_TIMEOUT_MS, controller.signal, isPingMissed)));
-    this.#handleEvent(controller, () => this.#deadline.recordSilence());
-  }
-
-  async #endOverlap(replaced: Task<Endpoint>): Promise<void> {
-    await sleep(OVERLAP_DURATION_MS, replaced.controller.signal);
-    if (replaced !== this.#current) replaced.controller.abort();
-  }
-
-  #recordFailure(task: Task<Endpoint>, error: unknown): void {
-    task.controller.abort();
-    // A watch asks a quorum only to confirm a proof.
-    this.#deadline.hasProof ||= error instanceof UnavailableError;
-    if (error instanceof UnprovenError && ++this.#claimCount >= CLAIMS_PER_QUERY) this.#startQuery();
-    if (task === this.#current) this.#current = undefined;
-    else if (task === this.#replacement) this.#replacement = undefined;
-    else return;
-    if (!this.#replacement) this.#deadline.recordFailure(hasCause(error, OverloadError), this.#current !== undefined);
-  }
-
-  #recordStatus(status: Status, source?: Task<Endpoint>): void {
-    const { stage, includedTime } = this.#transaction.recordStatus(status, source?.endpoint);
-    if (stage === this.#deadline.stage) return;
-    this.#answerCount = 0;
-    this.#claimCount = 0;
-    this.#query?.abort();
-    if (source) {
-      for (const task of [this.#current, this.#replacement]) if (task !== source) task?.controller.abort();
-      this.#current = source;
-      this.#replacement = undefined;
-      this.#lastEndpoint = source.endpoint;
+  #handleTimer(event: WaitEvent, actions: Actions): void {
+    const isDue = (dueTime: number) => dueTime !== NO_TIME && event.time >= dueTime;
+    if (isDue(this.#copyTime)) {
+      this.#copyTime = NO_TIME;
+      actions.sendCopy = !this.#config.expectsReceipt;
+      if (!actions.sendCopy && this.#hasPrimary && this.#probe === "absent") {
+        actions.startProbe = true;
+        this.#probe = "started";
+      }
     }
-    this.#deadline.recordStage(stage, includedTime, source !== undefined);
+    if (isDue(this.#pingTime)) {
+      actions.sendPing = this.#hasPrimary;
+      this.#schedulePing(event);
+    }
+    if (isDue(this.#probeTime)) this.#startProbe(event, actions);
+  }
+
+  #schedulePing(event: WaitEvent): void {
+    const { source, destination } = this.#config;
+    const slower = destination.blockIntervalMs > source.blockIntervalMs ? destination : source;
+    this.#pingTime = findNextSlot(slower, event.time) + applyJitter(event, OVERDUE_DELAY_MS);
+  }
+
+  /** Records time as the start of the delay, and reports whether the wait was not yet overdue. */
+  #markOverdue(time: number): boolean {
+    if (this.#attempts.overdueTime !== NO_TIME) return false;
+    this.#attempts.overdueTime = time;
+    this.#attempts.roundTime = time;
+    return true;
+  }
+
+  #startProbe(event: WaitEvent, actions: Actions): void {
+    const isOverdue = event.time >= this.#deadline.dueTime;
+    // Earlier failures that ended with an answer say nothing about this delay.
+    if (isOverdue && this.#markOverdue(event.time) && this.#retryTime === NO_TIME) this.#attempts.failureTime = NO_TIME;
+    actions.startProbe = true;
+    this.#probe = "started";
+    this.#retryTime = event.time + OVERDUE_DELAY_MS + this.#extendBackoff(event, this.#limitBackoff(MAX_OVERLOAD_BACKOFF_MS));
+    // Two slow gateways suggest a congested network, in which the running watch reports sooner than a third.
+    if (this.#hasPrimary && isOverdue) this.#retryTime = Math.max(this.#retryTime, this.#deadline.slackEndTime);
+  }
+
+  /** Returns the delay before the next attempt, whose mean is at most maxDelayMs. */
+  #extendBackoff(event: WaitEvent, maxDelayMs: number): number {
+    if (this.#attempts.failureTime === NO_TIME) this.#attempts.failureTime = event.time;
+    const elapsedMs = event.time - this.#attempts.failureTime;
+    if (this.#stage !== "inclusion" || this.#hasPrimary || event.kind === "timer") return applyJitter(event, Math.min(MIN_BACKOFF_MS + elapsedMs, maxDelayMs));
+    // No endpoint is known to hold the transaction. The wallets that a full ledger refuses accumulate, so they retry
+    // rarely, but once per slot just before the expiry, even with the largest jitter.
+    const isRefused = event.kind === "overload";
+    const remainingMs = this.#startTime + this.#config.validityMs - event.time;
+    const expiryDelayMs = remainingMs > 0 ? Math.max((this.#config.source.blockIntervalMs * 2) / 3, isRefused ? remainingMs / 2 : 0) : Infinity;
+    return applyJitter(event, Math.min((isRefused ? MIN_REFUSAL_BACKOFF_MS : MIN_BACKOFF_MS) + elapsedMs, maxDelayMs, expiryDelayMs));
+  }
+
+  #limitBackoff(maxDelayMs: number): number {
+    return this.#attempts.hasProof ? Math.min(maxDelayMs, MAX_CONFIRMATION_BACKOFF_MS) : maxDelayMs;
+  }
+
+  #handleAnswer(event: WaitEvent & { kind: "answer" }, actions: Actions): void {
+    if (event.role === "primary") {
+      this.#attempts.hasPrimaryAnswered = true;
+      return;
+    }
+    if (this.#probe !== "started") return;
+    this.#probe = "answered";
+    this.#retryTime = NO_TIME;
+    actions.startQuery = event.isPastLastHeight;
+    if (!this.#hasPrimary) {
+      this.#keepOnlyWatch("probe", actions);
+      this.#attempts.hasPrimaryAnswered = true;
+    }
+    if (event.time < this.#deadline.dueTime) this.#allowResponseTime(event.time);
+    else this.#countOverdueAnswer(event, actions);
+  }
+
+  /** Schedules the probe that follows one whose endpoint lacks the overdue state too. */
+  #countOverdueAnswer(event: WaitEvent & { kind: "answer" }, actions: Actions): void {
+    const attempts = this.#attempts;
+    this.#markOverdue(event.time);
+    attempts.answerCount++;
+    const roundLength = Math.max(this.#config.roundLength, 1);
+    const laterCount = attempts.answerCount - roundLength + 1;
+    if (laterCount > 0 && laterCount % ANSWERS_PER_QUERY === 0) actions.startQuery = true;
+    if (attempts.answerCount % roundLength === 0) {
+      // A gateway gets a block a moment after its time.
+      this.#checkedTime = Math.max(this.#checkedTime, attempts.roundTime - MIN_BACKOFF_MS);
+      attempts.roundTime = event.time;
+    }
+    const nextBlock = computeDeadline(this.#config, this.#stage, this.#startTime, event.time);
+    if (event.isValidator && this.#stage === "inclusion") {
+      // A gateway sends the transaction again before each slot. Without one, the wallet must do that itself.
+      this.#deadline = nextBlock;
+      attempts.failureTime = NO_TIME;
+    } else if (attempts.answerCount < roundLength) {
+      this.#retryTime = event.time + applyJitter(event, MIN_BACKOFF_MS);
+    } else {
+      this.#deadline = nextBlock;
+      this.#deadline.dueTime += applyJitter(event, Math.min(event.time - attempts.overdueTime, this.#limitBackoff(MAX_OVERLOAD_BACKOFF_MS)));
+      this.#schedulePing(event);
+      if (this.#probe === "absent") return;
+      // Such waits accumulate, so each may hold only one connection.
+      this.#keepOnlyWatch(attempts.hasPrimaryAnswered ? "primary" : "probe", actions);
+      attempts.hasPrimaryAnswered = true;
+    }
+  }
+
+  #handleFailure(event: WaitEvent, actions: Actions): void {
+    const attempts = this.#attempts;
+    const { kind } = event;
+    attempts.hasProof ||= kind === "unconfirmed";
+    if (kind === "unproven") actions.startQuery = ++attempts.claimCount >= CLAIMS_PER_QUERY;
+    const isFirstFailure = !attempts.hasFailed;
+    attempts.hasFailed = true;
+    if (event.role === "probe") this.#probe = "absent";
+    else this.#hasPrimary = false;
+    if (this.#probe !== "absent") {
+      this.#continueWithProbe(event, actions);
+      return;
+    }
+    actions.reportOutage = !this.#hasPrimary && kind !== "unproven" && kind !== "unconfirmed" && this.#stage === "inclusion";
+    // A refusal is the same evidence as no answer, so the probe's deadline stands.
+    if (kind === "overload" && this.#hasPrimary) return;
+    const maxDelayMs = kind === "overload" || this.#hasPrimary ? MAX_OVERLOAD_BACKOFF_MS : MAX_OUTAGE_BACKOFF_MS;
+    // The first failure costs no time, because it may be one endpoint's fault or lie.
+    this.#retryTime = event.time + (isFirstFailure ? 0 : this.#extendBackoff(event, this.#limitBackoff(maxDelayMs)));
+  }
+
+  /** Follows the failure of the primary. */
+  #continueWithProbe({ time }: WaitEvent, actions: Actions): void {
+    const retryTime = this.#retryTime;
+    if (this.#probe === "answered") {
+      this.#keepOnlyWatch("probe", actions);
+      this.#retryTime = retryTime;
+    } else if (retryTime === NO_TIME) {
+      this.#retryTime = time + OVERDUE_DELAY_MS;
+    }
   }
 }

@@ -1,13 +1,11 @@
 // The requests of concurrent waits overtake each other, and a pool rejects a gap in the account sequences. Only one
 // request with all of a sender's transactions gets them accepted. client/wait_sequence.go is the same in Go.
 
+import { MAX_REQUEST_TRANSACTIONS, submitToEndpoint } from "./bulk.ts";
 import type { Endpoint } from "./endpoint.ts";
 import type { EndpointPool } from "./endpoints.ts";
 
 const MIN_RESUBMIT_INTERVAL_MS = 500;
-/** The limit of SubmitTransactions. That many payments of single keys fit its 3 MiB. */
-const MAX_REQUEST_TRANSACTIONS = 4096;
-const MAX_RESULTS_SIZE = MAX_REQUEST_TRANSACTIONS << 10;
 
 export interface SequencedTransaction {
   sender: string;
@@ -62,9 +60,8 @@ export class SequencedWaits {
     if (!waits || Math.abs(Date.now() - waits.submitTime) < MIN_RESUBMIT_INTERVAL_MS) return;
     waits.submitTime = Date.now();
     const pending = [...waits.transactions].sort((first, second) => Number(first.number - second.number));
-    const request = { transactions: pending.slice(0, MAX_REQUEST_TRANSACTIONS).map(({ encoded }) => encoded) };
-    const send = (endpoint: Endpoint, requestSignal: AbortSignal) =>
-      endpoint.callLedger(this.#ledgerId, "SubmitTransactions", request, { signal: requestSignal, maxSize: MAX_RESULTS_SIZE });
+    const transactions = pending.slice(0, MAX_REQUEST_TRANSACTIONS).map(({ encoded }) => encoded);
+    const send = (endpoint: Endpoint, requestSignal: AbortSignal) => submitToEndpoint(endpoint, this.#ledgerId, transactions, requestSignal);
     // Each wait checks its own rejection once it has no predecessor.
     const receiver = await this.#pool.runQuery({ goal: "took the transactions", initialCount: 1, send, selectResult: ([{ endpoint }]) => endpoint, signal });
     // An endpoint that drops the transactions must not get every request.

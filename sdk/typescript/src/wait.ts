@@ -1,17 +1,25 @@
 // Makes and verifies the requests that wait-rule.ts schedules.
 
 import { base64 } from "@scure/base";
+import { Reader } from "./codec.ts";
 import type { Endpoint } from "./endpoint.ts";
 import { HistoryPrunedError, isCertainOverload, LagError, RejectionError, sanitizeText, toError, UnavailableError, UNTRUSTED_SET_HINT } from "./errors.ts";
+import type { Ledger } from "./ledger.ts";
 import { formatState, type Lookup } from "./lookup.ts";
+import { type Challenge, drawChallenge, hashSubmission } from "./operators.ts";
 import { isPaymentIdClaim } from "./payment-id.ts";
-import { type Rejection, selectRejection } from "./rejections.ts";
+import { parseRejection, type Rejection, selectRejection } from "./rejections.ts";
+import type { Update } from "./socket.ts";
 import { hasReached, isNewer, type Status } from "./status.ts";
 import { onAbort, sleep } from "./timers.ts";
-import { MAX_VALIDITY_MS } from "./transaction.ts";
+import { isTransfer, MAX_VALIDITY_MS } from "./transaction.ts";
+import { readBatchHeader } from "./transfer-proof.ts";
 import { type Fields, parseFields, parseUint } from "./transport.ts";
-import type { Stage } from "./wait-deadline.ts";
-import { type Transaction, UnprovenError, WaitRunner, type Watch } from "./wait-rule.ts";
+import { computeQuorumSize } from "./trust.ts";
+import { EndpointRotation } from "./wait-endpoints.ts";
+import { provesNoCredit, verifyEvidence } from "./wait-evidence.ts";
+import { UnprovenError, type WaitRequests, WaitRunner, type Watch } from "./wait-runner.ts";
+import { NO_TIME, type Stage, type WaitConfig } from "./wait-schedule.ts";
 import type { SequencedTransaction } from "./wait-sequence.ts";
 
 /** These do not end a wait. An expired transaction is still proven to be executed or not included, and a payment ID to be used. */
@@ -19,12 +27,20 @@ const NONFINAL_CODES = ["overloaded", "upgrade_pending", "expired", "payment_id_
 /** Validators also give these for an unexpired transaction that they have executed. */
 const POST_EXECUTION_CODES = ["wrong_sequence", "obsolete_version"];
 const VALIDATOR_POLL_INTERVAL_MS = 500;
+/** Bounds the operators that a wallet asks at once about an overdue state, in a network with many. */
+const MAX_ROUND_LENGTH = 10;
+/**
+ * For how long after its inclusion evidence explains the wait for an ordered transfer. The timeout of an earlier packet
+ * refunds it too, and the evidence does not rule that out.
+ */
+const MAX_ORDERED_EVIDENCE_AGE_MS = 120_000;
 
 export interface WaitOptions {
   /** Returns at this state or a later one. By default, only at a final state. */
   until?: "saved" | "credited";
   /** Without a signal, the wait lasts through any outage. */
   signal?: AbortSignal;
+  /** Receives each new state. Without it, a gateway may report the inclusion of a transfer only with its credit. */
   onProgress?: (status: Status) => void;
   /** Receives each failure of a gateway. The wait continues at another one. */
   onFailure?: (error: Error, gatewayUrl: string) => void;
@@ -34,41 +50,72 @@ export function checkWaitOptions({ until }: WaitOptions): void {
   if (![undefined, "saved", "credited"].includes(until)) throw new RejectionError("invalid_field", `until is "${sanitizeText(until)}", expected saved or credited`);
 }
 
-export class Waiter implements Transaction<Endpoint, Status> {
+interface Submission {
+  /** The signed transaction, unless the waiter only observes. */
+  encoded?: Uint8Array;
+  /** Is set if the transaction has a payment ID. It is called when an endpoint claims that another transaction has that ID. */
+  onPaymentIdClaim?: () => void;
+  /** Whether somebody sees the states before the awaited one. By default, that is so with onProgress. */
+  needsEveryState?: boolean;
+}
+
+export class Waiter implements WaitRequests<Status> {
   readonly #lookup: Lookup;
   readonly #options: WaitOptions;
-  /** The transaction in base64, unless the waiter only observes. */
+  readonly #config: WaitConfig;
+  readonly #rotation: EndpointRotation;
+  readonly #encoded?: Uint8Array;
+  /** #encoded in base64. */
   readonly #transaction?: string;
   readonly #sequenced?: SequencedTransaction;
-  /** Is set if the transaction has a payment ID. It is called when an endpoint claims that another transaction has that ID. */
   readonly #onPaymentIdClaim?: () => void;
+  readonly #needsEveryState: boolean;
   #status: Status;
-  #copyReceiver?: Endpoint;
+  /** The destination is proven to have passed the timeout without a credit, so the source decides the next state. */
+  #isRefundable = false;
   #hasUnprovenClaim = false;
   #hasUsedValidators = false;
-  #runner?: WaitRunner<Endpoint, Status>;
+  #runner?: WaitRunner<Status>;
   /** A query was skipped because of a predecessor. The next scheduled one can be minutes away. */
   #hasDeferredQuery = false;
-  /** The number of consecutive replacement watches at gateways that have not answered their probes. */
-  #unansweredProbeCount = 0;
 
-  constructor(lookup: Lookup, options: WaitOptions, encoded?: Uint8Array, onPaymentIdClaim?: () => void) {
+  constructor(lookup: Lookup, options: WaitOptions, { encoded, onPaymentIdClaim, needsEveryState = !!options.onProgress }: Submission = {}) {
     this.#onPaymentIdClaim = onPaymentIdClaim;
+    this.#needsEveryState = needsEveryState;
     this.#lookup = lookup;
     this.#options = options;
+    this.#rotation = new EndpointRotation(lookup.source.pool);
+    this.#encoded = encoded;
     this.#transaction = encoded && base64.encode(encoded);
     if (this.#transaction && lookup.sequence) this.#sequenced = { ...lookup.sequence, encoded: this.#transaction, onPredecessorRemoved: () => this.#resumeQuery() };
     this.#status = { id: lookup.id, state: "unknown" };
+    this.#config = this.#buildConfig();
+  }
+
+  #buildConfig(): WaitConfig {
+    const { source, destination, lastValidHeight = 0n } = this.#lookup;
+    const { operatorCount, validatorCount } = source.pool.roster;
+    const remainingBlocks = Math.max(Number(lastValidHeight - source.knownHeight), 0) + 1;
+    const expectsReceipt = !!this.#encoded && !!source.operators;
+    // The wait for the next account sequence needs to know of this inclusion.
+    const awaitsOnlyCredit = !this.#needsEveryState && this.#options.until !== "saved" && !this.#sequenced;
+    return {
+      source: source.config,
+      destination: destination.config,
+      validityMs: this.#encoded ? Math.min(remainingBlocks * source.config.blockIntervalMs, MAX_VALIDITY_MS) : 0,
+      expectsReceipt,
+      defersSaved: expectsReceipt && awaitsOnlyCredit && isTransfer(this.#encoded),
+      roundLength: operatorCount > 1 ? Math.min(operatorCount - 1, MAX_ROUND_LENGTH) : Math.min(validatorCount, computeQuorumSize(validatorCount)),
+    };
   }
 
   async run(): Promise<Status> {
     const { source, destination } = this.#lookup;
     source.pool.hasWaited = true;
     destination.pool.hasWaited = true;
-    const timing = { source: source.config, destination: destination.config, resendDurationMs: this.#transaction ? MAX_VALIDITY_MS : 0 };
     if (this.#sequenced) source.sequencedWaits.addTransaction(this.#sequenced);
     try {
-      this.#runner = new WaitRunner(this, timing);
+      this.#runner = new WaitRunner(this, this.#config);
       await this.#runner.run(this.#options.signal);
     } catch (error) {
       this.#removeSequenced(error instanceof RejectionError);
@@ -91,27 +138,11 @@ export class Waiter implements Transaction<Endpoint, Status> {
     if (this.#sequenced) this.#lookup.source.sequencedWaits.removeTransaction(this.#sequenced, isRejected, this.#lookup.accountSequence);
   }
 
-  selectEndpoint(previous?: Endpoint): Endpoint {
-    previous?.demote();
-    const { pool } = this.#lookup.source;
-    const gateways = pool.listGateways();
-    const needsValidator = pool.roster.validatorCount > 0 && this.#unansweredProbeCount >= pool.roster.operatorCount;
-    this.#unansweredProbeCount = previous === undefined || needsValidator ? 0 : this.#unansweredProbeCount + 1;
-    if (needsValidator) return pool.listValidators()[0];
-    const others = gateways.filter(({ party }) => party.index !== previous?.party.index);
-    // If the transaction is not included, the receiver of the copy may have dropped it too, and is skipped once.
-    const suspected = this.#status.included ? undefined : this.#copyReceiver;
-    this.#copyReceiver = undefined;
-    return others.find(({ party }) => party.index !== suspected?.party.index) ?? others.at(0) ?? gateways[0];
+  selectEndpoint(previous?: Endpoint, primary?: Endpoint): Endpoint {
+    return this.#rotation.selectNext(previous, primary);
   }
 
-  /** Reports whether validators are the only alternative to a gateway operator. */
-  #dependsOnValidators(): boolean {
-    const { operatorCount, validatorCount } = this.#lookup.source.pool.roster;
-    return operatorCount === 1 && validatorCount > 0;
-  }
-
-  recordStatus(status: Status, gateway?: Endpoint): { stage: Stage; includedTime: number } {
+  recordStatus(status: Status, gateway?: Endpoint): { stage: Stage; blockTime: number } {
     if (isNewer(status, this.#status)) {
       this.#status = { ...this.#status, ...status };
       if (status.included) this.#removeSequenced();
@@ -121,73 +152,118 @@ export class Waiter implements Transaction<Endpoint, Status> {
       }
       this.#options.onProgress?.(this.#status);
     }
-    return { stage: this.#getStage(), includedTime: this.#lookup.includedTime };
+    const stage = this.#getStage();
+    return { stage, blockTime: stage === "credit" ? this.#lookup.includedTime : NO_TIME };
   }
 
   #getStage(): Stage {
     const { state, included } = this.#status;
     if (hasReached(state, this.#options.until)) return "done";
     if (!included) return "inclusion";
-    return state === "saved" ? "credit" : "settlement";
+    return state === "saved" && !this.#isRefundable ? "credit" : "settlement";
   }
 
-  runWatch(watch: Watch<Endpoint, Status>): Promise<never> {
+  /** Returns the ledger whose block is expected to change the status next. */
+  #getNextLedger(): Ledger {
+    return this.#getStage() === "credit" ? this.#lookup.destination : this.#lookup.source;
+  }
+
+  /** Reports whether the transaction has expired or timed out at that height of its next ledger. */
+  #isPastLastHeight(height: bigint): boolean {
+    const lastHeights: Partial<Record<Stage, bigint>> = { inclusion: this.#lookup.lastValidHeight, credit: this.#status.payment?.timeoutHeight };
+    return height >= (lastHeights[this.#getStage()] ?? Infinity);
+  }
+
+  runWatch(watch: Watch<Status>): Promise<never> {
     return watch.endpoint.isGateway ? this.#watchGateway(watch) : this.#pollValidators(watch);
   }
 
-  /** A watch at validators fails over by itself. */
-  async ping(watched: Endpoint, signal: AbortSignal): Promise<void> {
-    if (watched.isGateway) await watched.getHeight(this.#lookup.source.id, signal);
-  }
-
-  async #pollValidators({ signal, reportAnswer, reportStatus }: Watch<Endpoint, Status>): Promise<never> {
-    // The query submits the transaction, and ends the wait if it is rejected.
+  async #pollValidators({ signal, reportEvent, reportStatus }: Watch<Status>): Promise<never> {
     this.#hasUsedValidators = true;
-    reportAnswer(this.#getStage() === "inclusion");
+    // This starts a query, which submits the transaction, and ends the wait if that is rejected.
+    if (this.#getStage() === "inclusion") reportEvent({ kind: "answer", isValidator: true, isPastLastHeight: true });
     for (;;) {
       reportStatus(await this.#lookup.queryValidators(signal, this.#options.until));
+      reportEvent({ kind: "answer", isValidator: true });
       await sleep(VALIDATOR_POLL_INTERVAL_MS, signal);
     }
   }
 
-  async #watchGateway({ endpoint: gateway, isReplacement, signal, reportAnswer, reportStatus }: Watch<Endpoint, Status>): Promise<never> {
-    const { until, onProgress, onFailure } = this.#options;
+  async #watchGateway(watch: Watch<Status>): Promise<never> {
+    const { endpoint: gateway, signal } = watch;
+    const startLedger = this.#getNextLedger();
+    // The answer of a stale gateway must not replace the watch at one that is merely late.
+    const minHeight = watch.isProbe ? startLedger.verifiedHeight : 0n;
+    let challenge = this.#config.expectsReceipt && !this.#status.included ? drawChallenge() : undefined;
     try {
-      if (isReplacement) reportAnswer(await this.#probeGateway(gateway, signal));
-      // The only operator may answer probes, and still withhold a state. After a failure, the next replacement asks again.
-      if (isReplacement && this.#dependsOnValidators()) this.#lookup.queryValidators(signal, until).then(reportStatus, () => undefined);
-      const { included, state } = this.#status;
-      const request = {
-        ...this.#lookup.buildRequest(),
-        transaction: included ? undefined : this.#transaction,
-        // Without onProgress nobody would see `pending`, so its message is saved.
-        knownState: formatState(included || onProgress ? state : "pending"),
-        until: until && formatState(until),
-      };
-      for await (const update of gateway.watchTransaction(request, signal)) reportStatus(await this.#verifyUpdate(gateway, update, signal));
+      for await (const update of gateway.watchTransaction(this.#buildWatchRequest(watch, challenge), signal)) {
+        if (update.receipt && challenge) {
+          if (this.#recordReceipt(gateway, update.receipt, challenge)) watch.reportEvent({ kind: "receipt" });
+          challenge = undefined;
+        }
+        if (update.state || update.proof) watch.reportStatus(await this.#verifyUpdate(gateway, update, signal));
+        if (update.evidence) await this.#handleEvidence(watch, update, startLedger === this.#getNextLedger() ? minHeight : 0n);
+      }
+      signal.throwIfAborted();
       throw new Error("the watch ended before the awaited state");
     } catch (error) {
       this.#hasUnprovenClaim ||= error instanceof UnprovenError;
-      if (!signal.aborted) onFailure?.(toError(error), gateway.url);
+      if (!signal.aborted) this.#options.onFailure?.(toError(error), gateway.url);
       throw error;
     }
   }
 
-  /** A watch is silent until it has a new state, so this asks for a tip. It reports whether that is past the expiry. */
-  async #probeGateway(gateway: Endpoint, signal: AbortSignal): Promise<boolean> {
-    const stage = this.#getStage();
-    const { id, verifiedHeight } = stage === "credit" ? this.#lookup.destination : this.#lookup.source;
-    const height = await gateway.getHeight(id, signal);
-    // The answer of a stale gateway must not end the watch at one that is merely late.
-    if (height < verifiedHeight) throw new LagError(`height is ${height}, expected at least the verified ${verifiedHeight}`);
-    this.#unansweredProbeCount = 0;
-    // A failure is not that of gateway, and the next probe checks again.
-    if (stage === "inclusion" && !this.#hasPredecessor()) await this.#lookup.checkSequence(signal).catch(() => undefined);
-    const { validUntilHeight } = this.#lookup.buildRequest();
-    return stage === "inclusion" && validUntilHeight !== undefined && height >= parseUint(validUntilHeight);
+  #buildWatchRequest({ isProbe, explainDelayMs }: Watch<Status>, challenge?: Challenge): Fields {
+    const { until } = this.#options;
+    const { included, state } = this.#status;
+    // If nobody would see `pending`, its message is saved.
+    const knownState = this.#config.defersSaved && !isProbe ? "saved" : included || this.#needsEveryState ? state : "pending";
+    return {
+      ...(this.#transaction && !included ? { ledgerId: this.#lookup.source.id, transaction: this.#transaction } : this.#lookup.buildRequest()),
+      challenge: challenge && base64.encode(challenge.value),
+      knownState: formatState(knownState),
+      until: until && formatState(until),
+      explainAfterMs: explainDelayMs,
+    };
   }
 
-  async #verifyUpdate(gateway: Endpoint, update: Fields, signal: AbortSignal): Promise<Status> {
+  /** Reports whether a quorum of operators has signed for the submission with challenge. */
+  #recordReceipt(gateway: Endpoint, receipt: unknown, { value, drawTimeMs }: Challenge): boolean {
+    const { id, operators } = this.#lookup.source;
+    return !!this.#encoded && !!operators?.recordReceipt(gateway, receipt, { leafHash: hashSubmission(id, value, this.#encoded), drawTimeMs });
+  }
+
+  /** Throws if the evidence of update is forged or below minHeight, so that the answer of such a gateway does not count. */
+  async #handleEvidence(watch: Watch<Status>, update: Update, minHeight: bigint): Promise<void> {
+    const ledger = this.#getNextLedger();
+    const height = parseUint(ledger === this.#lookup.source ? update.sourceHeight : update.destinationHeight);
+    if (height < minHeight) throw new LagError(`height of ${ledger.id} is ${height}, expected at least the verified ${minHeight}`);
+    const stage = this.#getStage();
+    await this.#reportEvidence(watch, parseFields(update.evidence));
+    this.#rotation.recordAnswer();
+    // A failure is not that of the gateway, and the next probe checks again.
+    if (watch.isProbe && stage === "inclusion" && !this.#hasPredecessor()) await this.#lookup.checkSequence(watch.signal).catch(() => undefined);
+    if (stage === this.#getStage()) watch.reportEvent({ kind: "answer", isPastLastHeight: this.#isPastLastHeight(height) });
+  }
+
+  async #reportEvidence({ endpoint: gateway, signal, reportEvent, reportStatus }: Watch<Status>, evidence: Fields): Promise<void> {
+    const ledger = this.#getNextLedger();
+    const stage = this.#getStage();
+    const packet = stage === "credit" ? this.#lookup.location : undefined;
+    const isOrderedTooLong = packet && Date.now() - this.#lookup.includedTime > MAX_ORDERED_EVIDENCE_AGE_MS && readBatchHeader(new Reader(packet.batchHeader)).isOrdered;
+    if (evidence.ledgerId !== ledger.id || !evidence.header || isOrderedTooLong) return;
+    const { header, ...times } = await verifyEvidence(ledger, gateway, evidence, signal);
+    if (stage !== this.#getStage()) return;
+    const provesAbsence = !!packet && (!!this.#status.declined || provesNoCredit(header, packet, evidence));
+    if (!this.#isPastLastHeight(header.height)) {
+      reportEvent({ kind: "evidence", ...times, provesAbsence });
+    } else if (provesAbsence && (await ledger.authenticateHeader(gateway, header, signal).then(() => true, () => false)) && !signal.aborted) {
+      this.#isRefundable = true;
+      reportStatus(this.#status);
+    }
+  }
+
+  async #verifyUpdate(gateway: Endpoint, update: Update, signal: AbortSignal): Promise<Status> {
     if (this.#onPaymentIdClaim && isPaymentIdClaim(parseFields(update.rejection).code)) {
       this.#onPaymentIdClaim();
       // An immediate failover would only repeat the rejection, which is charged to the sender. If the claim is false, the
@@ -257,15 +333,13 @@ export class Waiter implements Transaction<Endpoint, Status> {
         if (!isCertainOverload(error)) throw error;
       });
     if (!this.#transaction) return;
-    this.#copyReceiver = await pool.askEndpoints({ goal: "took the transaction", initialCount: 1, send, selectResult: ([{ endpoint }]) => endpoint, signal }, others);
+    this.#rotation.recordRequest(await pool.askEndpoints({ goal: "took the transaction", initialCount: 1, send, selectResult: ([{ endpoint }]) => endpoint, signal }, others));
   }
 
   /** Returns null if endpoint accepts the transaction. */
   async #submitTo(endpoint: Endpoint, signal: AbortSignal): Promise<Rejection | null> {
-    const { rejection } = await endpoint.submitTransaction(this.#lookup.source.id, this.#transaction, signal);
-    if (!rejection) return null;
-    const { code, field, reason } = parseFields(rejection);
-    if (isPaymentIdClaim(code)) this.#onPaymentIdClaim?.();
-    return { code: sanitizeText(code), field: sanitizeText(field), reason: sanitizeText(reason) };
+    const rejection = parseRejection(await endpoint.submitTransaction(this.#lookup.source.id, this.#transaction, signal));
+    if (isPaymentIdClaim(rejection?.code)) this.#onPaymentIdClaim?.();
+    return rejection;
   }
 }

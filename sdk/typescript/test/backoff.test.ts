@@ -35,8 +35,8 @@ function waitThroughOutage(context: TestContext, client: Client): Promise<void> 
 await test("a wait backs off while gateways refuse it", async (context) => {
   const refuseRequest = context.mock.fn(() => Promise.resolve(new Response(null, { status: 429 })));
   await waitThroughOutage(context, new Client(network, { fetch: refuseRequest }));
-  // Two at once, eight at doubling intervals up to 64 s, and then one every 32 s.
-  assert.equal(refuseRequest.mock.callCount(), 26);
+  // Two at once, six at intervals that double from 1 s, and then one every 32 s.
+  assert.equal(refuseRequest.mock.callCount(), 24);
 });
 
 await test("a wait backs off while its state is overdue, and closes the sockets that it leaves", async (context) => {
@@ -44,11 +44,45 @@ await test("a wait backs off while its state is overdue, and closes the sockets 
   const { counts, WebSocket } = createFakeSockets(({ watch }) => {
     watchCount += Number(Boolean(watch));
     assert.ok(counts.opened - counts.closed <= 2);
-    return Promise.resolve(watch ? undefined : { tips: { tips: [{ ledgerId: "kestrel" }] } });
+    return Promise.resolve(watch ? { hasMore: true, update: { evidence: {} } } : { tips: { tips: [{ ledgerId: "kestrel" }] } });
   });
   await waitThroughOutage(context, new Client(network, { WebSocket, fetch: () => Promise.resolve(Response.json({})) }));
   assert.ok(watchCount > 15 && watchCount < 30, `${watchCount} watches`);
   assert.ok(counts.closed > 15, `${counts.closed} closed sockets`);
+});
+
+await test("an online client keeps one socket, replaces a silent one, and closes it at the end", async (context) => {
+  context.mock.method(Math, "random", () => 0.5);
+  let requestCount = 0;
+  const { counts, WebSocket } = createFakeSockets(() => Promise.resolve(++requestCount === 11 ? undefined : { tips: {} }));
+  const client = new Client(network, { WebSocket, fetch: () => Promise.reject(new TypeError("fetch failed")) });
+  await runOnMockClock(context, { tickMs: 1000 }, async () => {
+    const controller = new AbortController();
+    const online = client.stayOnline({ signal: controller.signal });
+    await sleep(590_000);
+    assert.deepEqual([requestCount, counts], [10, { opened: 1, closed: 0 }]);
+    await sleep(30_000);
+    assert.deepEqual(counts, { opened: 2, closed: 1 });
+    controller.abort();
+    await Promise.all([online, sleep(1000)]);
+    assert.deepEqual(counts, { opened: 2, closed: 2 });
+  });
+});
+
+await test("a wait continues over HTTP if a gateway cannot decode its request on the socket", async (context) => {
+  class ClosingSocket extends createFakeSockets(() => Promise.resolve(undefined)).WebSocket {
+    override send(): void {
+      (this as unknown as EventTarget).dispatchEvent(Object.assign(new Event("close"), { code: 1007 }));
+    }
+  }
+  const controller = new AbortController();
+  const abortWithUrl: typeof fetch = (url) => {
+    controller.abort(url);
+    return Promise.reject(new TypeError("fetch failed"));
+  };
+  const client = new Client(network, { WebSocket: ClosingSocket, fetch: abortWithUrl });
+  const onFailure = (error: Error) => controller.abort(error);
+  await runOnMockClock(context, {}, () => assert.rejects(client.wait({ ledgerId: "kestrel", id: "0".repeat(64) }, { signal: controller.signal, onFailure }), /WatchTransaction$/));
 });
 
 for (const [name, respond, maxRequestCount, maxGapMs] of [

@@ -6,7 +6,7 @@ import { test } from "node:test";
 import { base64, hex } from "@scure/base";
 import { WebSocket } from "ws";
 import { decodeHeader, getCommitTime } from "../src/header.ts";
-import type { SignedTransaction, State } from "../src/index.ts";
+import type { Checkpoint, SignedTransaction, State } from "../src/index.ts";
 import { sleep } from "../src/timers.ts";
 import { callUnary, parseBytes, parseFields, parseList } from "../src/transport.ts";
 import { runInBrowser } from "./browser.ts";
@@ -254,6 +254,36 @@ await test("the installed package on a devnet", { timeout: 900_000 }, async (con
       assert.equal(verified.id, id);
     } while (verified.signers[0].validators.length !== 1);
     assert.equal((await new sdk.Client(network).getStatus(paid)).state, "acknowledged");
+
+    await forgeryContext.test("a checkpoint saves the set changes, and a socket carries them otherwise", async () => {
+      const listChangeRequests = async (file: typeof network) => {
+        const transports = new Set<string>();
+        class RecordingSocket extends WebSocket {
+          override send(data: string): void {
+            if (data.includes("listSetChanges")) transports.add("socket");
+            super.send(data);
+          }
+        }
+        const recordRequest: typeof fetch = (url, options) => {
+          if ((url as string).endsWith("/ListValidatorSetChanges")) transports.add("http");
+          return fetch(url, options);
+        };
+        const wallet = new sdk.Client(file, { WebSocket: RecordingSocket, fetch: recordRequest, useValidators: false });
+        assert.ok((await wallet.getBalances(aliceAddress)).amounts.has("uusd"));
+        return [...transports];
+      };
+      const checkpoint = JSON.parse(JSON.stringify(await client.exportCheckpoint())) as Checkpoint;
+      project.writeFile("devnet/refreshed.toml", networkText);
+      await runCommand("network refresh --network devnet/refreshed.toml");
+      const refreshed = sdk.parseNetwork(readFile("devnet/refreshed.toml").toString());
+      const imported = sdk.importCheckpoint(network, checkpoint);
+      assert.deepEqual({ ...imported.ledgers[0].checkpoint, height: 0n }, { ...refreshed.ledgers[0].checkpoint, height: 0n });
+      assert.deepEqual(await Promise.all([network, imported, refreshed].map(listChangeRequests)), [["socket"], [], []]);
+      assert.equal((await new sdk.Client(imported).getStatus(paid)).state, "acknowledged");
+      assert.deepEqual(sdk.importCheckpoint(refreshed, checkpoint), refreshed);
+      assert.throws(() => sdk.importCheckpoint(network, { ...checkpoint, network_id: "0".repeat(64) }), { code: "wrong_network" });
+      assert.throws(() => sdk.importCheckpoint(network, { ...checkpoint, version: 2 }), /version/);
+    });
 
     const { header } = await callGateway("kestrel/proofrelay.v1.LedgerService/GetHeader", {});
     const balances = await forgeEmptyBalances(kestrel, decodeHeader(parseBytes(header)), retired);

@@ -1,75 +1,57 @@
-// Runs the cases that specify the retry rule of the Go SDK. This client watches only at gateways.
+// Runs the cases of the Go package internal/waitrule, whose file describes their format.
 
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
-import { join } from "node:path";
 import { test } from "node:test";
-import { OverloadError, UnavailableError } from "../src/errors.ts";
-import { sleep } from "../src/timers.ts";
-import type { Stage } from "../src/wait-deadline.ts";
-import { type Transaction, UnprovenError, WaitRunner } from "../src/wait-rule.ts";
-import { runOnMockClock } from "./clock.ts";
-import { REPOSITORY_ROOT } from "./harness.ts";
+import vectors from "../../../internal/waitrule/testdata/cases.json" with { type: "json" };
+import { type Actions, type Occurrence, type Role, WaitRule } from "../src/wait-rule.ts";
+import { NO_TIME } from "../src/wait-schedule.ts";
 
-const { cases } = JSON.parse(readFileSync(join(REPOSITORY_ROOT, "sdk/typescript/test/wait-cases.json"), "utf8")) as {
-  cases: { name: string; validators?: boolean; slow_source?: boolean; start_ms: number; end_ms: number; query_failure_ms?: number; silence_ms?: number; watches: string[][]; expected: string[] }[];
+const ACTION_NAMES: Record<keyof Actions, string> = {
+  promoteProbe: "promote",
+  cancelProbe: "cancel",
+  startProbe: "probe",
+  sendCopy: "copy",
+  sendPing: "ping",
+  startQuery: "query",
+  reportOutage: "outage",
 };
-const timing = { source: { genesisTimeMs: 0, blockIntervalMs: 2000 }, destination: { genesisTimeMs: 0, blockIntervalMs: 12_000 }, resendDurationMs: 5000 };
-const slowSourceTiming = { ...timing, source: timing.destination, destination: timing.source };
-const FAILURES: Record<string, Error> = { failed: new Error(), overloaded: new OverloadError(), unproven: new UnprovenError(), unconfirmed: new UnavailableError([]) };
 
-for (const { name, slow_source: hasSlowSource, start_ms: startTime, end_ms: endTime, query_failure_ms: queryFailureMs, silence_ms: silenceTime = Infinity, watches, expected } of cases.filter(({ validators }) => !validators)) {
-  await test(name, async (context) => {
-    context.mock.method(Math, "random", () => 0.5);
-    const actions: string[] = [];
-    let stage: Stage = "inclusion";
-    let watchCount = 0;
-    const logAction = (action: string) => {
-      if (stage !== "done" && Date.now() < endTime) actions.push(`${Date.now()} ${action}`);
+function parseOccurrence(kind: string, blockTime = NO_TIME, signedTime = NO_TIME): Occurrence {
+  const occurrences: Record<string, Occurrence | undefined> = {
+    validator_answer: { kind: "answer", isValidator: true },
+    expired: { kind: "answer", isPastLastHeight: true },
+    saved: { kind: "progress", stage: "credit", blockTime },
+    refundable: { kind: "progress", stage: "settlement", blockTime },
+    done: { kind: "progress", stage: "done", blockTime },
+    header: { kind: "evidence", blockTime, signedTime, provesAbsence: false },
+    absence: { kind: "evidence", blockTime, signedTime, provesAbsence: true },
+  };
+  const plainKind = (["answer", "receipt", "silence", "failure", "overload", "unproven", "unconfirmed"] as const).find((name) => name === kind);
+  return occurrences[kind] ?? { kind: plainKind ?? assert.fail(`the event kind ${kind} is unknown`) };
+}
+
+for (const testCase of vectors.cases) {
+  await test(testCase.name, () => {
+    const schedules = [2000, 12_000].map((blockIntervalMs) => ({ genesisTimeMs: 0, blockIntervalMs }));
+    const [source, destination] = testCase.slow_source ? schedules.toReversed() : schedules;
+    const config = { source, destination, validityMs: 20_000, expectsReceipt: !!testCase.keys, defersSaved: !!testCase.defers_saved, roundLength: testCase.round_length };
+    const rule = new WaitRule(config, testCase.start_ms);
+    const actual: string[] = [];
+    let now = testCase.start_ms;
+    const applyEvent = (time: number, role: Role, occurrence: Occurrence) => {
+      now = time;
+      const actions = rule.handleEvent({ ...occurrence, role, time, jitter: 0.5 });
+      for (const [field, name] of Object.entries(ACTION_NAMES)) if (actions[field as keyof Actions]) actual.push(`${Math.floor(time)} ${name}`);
     };
-    const transaction: Transaction<number, Stage> = {
-      selectEndpoint: () => watchCount++,
-      async runWatch({ endpoint, signal, reportAnswer, reportStatus }) {
-        logAction(`watch ${endpoint}`);
-        const logCancellation = () => logAction(`cancel ${endpoint}`);
-        signal.addEventListener("abort", logCancellation);
-        const watchStart = Date.now();
-        for (const [delayMs, event] of watches[Math.min(endpoint, watches.length - 1)].map((step) => step.split(" "))) {
-          await sleep(watchStart + Number(delayMs) - Date.now(), signal);
-          if (event in FAILURES) {
-            signal.removeEventListener("abort", logCancellation);
-            throw FAILURES[event];
-          }
-          if (event === "answer" || event === "expired") reportAnswer(event === "expired");
-          else reportStatus(event === "saved" ? "credit" : "done");
-        }
-        return new Promise<never>(() => undefined);
-      },
-      async ping(endpoint, signal) {
-        logAction(`ping ${endpoint}`);
-        if (Date.now() >= silenceTime) await sleep(endTime, signal);
-      },
-      sendCopy() {
-        logAction("copy");
-        return Promise.resolve();
-      },
-      async queryStatus(signal) {
-        logAction("query");
-        if (!queryFailureMs) return stage;
-        await sleep(queryFailureMs, signal);
-        throw new Error("injected failure");
-      },
-      recordStatus(status) {
-        if (status === "done") logAction("done");
-        stage = status;
-        return { stage, includedTime: (Math.floor(startTime / 2000) + 1) * 2000 };
-      },
+    const runTimers = (endTime: number) => {
+      while (rule.stage !== "done" && rule.wakeTime <= endTime) applyEvent(Math.max(rule.wakeTime, now), "query", { kind: "timer" });
     };
-    await runOnMockClock(context, { startTime, tickMs: 1 }, async () => {
-      const controller = new AbortController();
-      setTimeout(() => controller.abort(), endTime - startTime);
-      await new WaitRunner(transaction, hasSlowSource ? slowSourceTiming : timing).run(controller.signal).catch((error: unknown) => assert.equal(error, controller.signal.reason));
-    });
-    assert.deepEqual(actions.toSorted(), expected.toSorted());
+    for (const event of testCase.events) {
+      const [time, role, kind, ...times] = event.split(" ");
+      runTimers(Number(time));
+      applyEvent(Number(time), role as Role, parseOccurrence(kind, ...times.map(Number)));
+    }
+    runTimers(testCase.end_ms);
+    assert.deepEqual(actual, testCase.expected);
   });
 }
