@@ -1,7 +1,7 @@
 // Connects the state machine of wait-rule.ts to timers and to the requests of one wait.
 
 import type { Endpoint } from "./endpoint.ts";
-import { hasCause, OverloadError, toError, UnavailableError } from "./errors.ts";
+import { hasCause, isOutOfRange, OverloadError, toError, UnavailableError } from "./errors.ts";
 import { CANCELLATION, onAbort } from "./timers.ts";
 import { type FailureKind, type Occurrence, type Role, WaitRule } from "./wait-rule.ts";
 import { isLaterStage, OVERDUE_DELAY_MS, type Stage, type WaitConfig } from "./wait-schedule.ts";
@@ -200,7 +200,8 @@ export class WaitRunner<Status> {
 }
 
 function classifyFailure(error: unknown, { isGateway }: Endpoint): FailureKind {
-  if (error instanceof UnprovenError) return "unproven";
+  // That the deciding blocks are pruned is a claim too, which only a query can confirm.
+  if (error instanceof UnprovenError || isOutOfRange(error)) return "unproven";
   // A watch at a gateway asks a quorum only to confirm a proof.
   if (isGateway && error instanceof UnavailableError) return "unconfirmed";
   return hasCause(error, OverloadError) ? "overload" : "failure";

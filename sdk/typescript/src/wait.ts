@@ -195,6 +195,9 @@ export class Waiter implements WaitRequests<Status> {
     // The answer of a stale gateway must not replace the watch at one that is merely late.
     const minHeight = watch.isProbe ? startLedger.verifiedHeight : 0n;
     let challenge = this.#config.expectsReceipt && !this.#status.included ? drawChallenge() : undefined;
+    // A used account sequence ends the validity window. A failure is not that of the gateway, and the next probe checks again.
+    const mayBeReplaced = watch.isProbe && !this.#status.included && !this.#hasPredecessor();
+    const sequenceCheck = mayBeReplaced ? this.#lookup.checkSequence(signal).catch(() => undefined) : undefined;
     try {
       for await (const update of gateway.watchTransaction(this.#buildWatchRequest(watch, challenge), signal)) {
         if (update.receipt && challenge) {
@@ -202,7 +205,7 @@ export class Waiter implements WaitRequests<Status> {
           challenge = undefined;
         }
         if (update.state || update.proof) watch.reportStatus(await this.#verifyUpdate(gateway, update, signal));
-        if (update.evidence) await this.#handleEvidence(watch, update, startLedger === this.#getNextLedger() ? minHeight : 0n);
+        if (update.evidence) await this.#handleEvidence(watch, update, startLedger === this.#getNextLedger() ? minHeight : 0n, sequenceCheck);
       }
       signal.throwIfAborted();
       throw new Error("the watch ended before the awaited state");
@@ -219,7 +222,8 @@ export class Waiter implements WaitRequests<Status> {
     // If nobody would see `pending`, its message is saved.
     const knownState = this.#config.defersSaved && !isProbe ? "saved" : included || this.#needsEveryState ? state : "pending";
     return {
-      ...(this.#transaction && !included ? { ledgerId: this.#lookup.source.id, transaction: this.#transaction } : this.#lookup.buildRequest()),
+      ...this.#lookup.buildRequest(),
+      transaction: included ? undefined : this.#transaction,
       challenge: challenge && base64.encode(challenge.value),
       knownState: formatState(knownState),
       until: until && formatState(until),
@@ -234,15 +238,14 @@ export class Waiter implements WaitRequests<Status> {
   }
 
   /** Throws if the evidence of update is forged or below minHeight, so that the answer of such a gateway does not count. */
-  async #handleEvidence(watch: Watch<Status>, update: Update, minHeight: bigint): Promise<void> {
+  async #handleEvidence(watch: Watch<Status>, update: Update, minHeight: bigint, sequenceCheck?: Promise<void>): Promise<void> {
     const ledger = this.#getNextLedger();
     const height = parseUint(ledger === this.#lookup.source ? update.sourceHeight : update.destinationHeight);
     if (height < minHeight) throw new LagError(`height of ${ledger.id} is ${height}, expected at least the verified ${minHeight}`);
     const stage = this.#getStage();
     await this.#reportEvidence(watch, parseFields(update.evidence));
     this.#rotation.recordAnswer();
-    // A failure is not that of the gateway, and the next probe checks again.
-    if (watch.isProbe && stage === "inclusion" && !this.#hasPredecessor()) await this.#lookup.checkSequence(watch.signal).catch(() => undefined);
+    await sequenceCheck;
     if (stage === this.#getStage()) watch.reportEvent({ kind: "answer", isPastLastHeight: this.#isPastLastHeight(height) });
   }
 

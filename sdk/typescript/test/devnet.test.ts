@@ -53,7 +53,7 @@ await test("the installed package on a devnet", { timeout: 900_000 }, async (con
     assert.deepEqual((await client.getBalances(payment.receiver)).amounts, new Map([["kestrel/uusd", payment.amount]]));
   });
 
-  await context.test("a wallet makes 5 requests, or 8 if validators form its quorum", async (replayContext) => {
+  await context.test("without operator keys, a wallet makes 5 requests, or 8 if validators form its quorum", async (replayContext) => {
     // Real answers are replayed on a mock clock, so that no block is late.
     const { payment } = await client.getStatus(paid);
     assert.ok(payment);
@@ -76,7 +76,7 @@ await test("the installed package on a devnet", { timeout: 900_000 }, async (con
         return Promise.resolve(Response.json({ header, value: parameters, proof: parametersProof, results: [{}] }));
       };
       const gateways = network.gateways.slice(0, gatewayCount);
-      const wallet = new sdk.Client({ ...network, gateways }, { fetch: answerAsValidator, WebSocket: sockets.WebSocket });
+      const wallet = new sdk.Client({ ...network, gateways, gatewayKeys: [] }, { fetch: answerAsValidator, WebSocket: sockets.WebSocket });
       await runOnMockClock(replayContext, { startTime, tickMs: 1 }, async () => {
         await wallet.signTransfer(alice, createPayment());
         await wallet.submitAndWait(paid, { signal, until: "credited" });
