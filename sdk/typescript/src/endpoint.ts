@@ -111,11 +111,15 @@ export class Endpoint {
     return this.#callSocket({ submit: { ledgerId, transaction } }, "submitResult", callHttp, signal);
   }
 
-  /** Returns the first state of a watch on the socket, which costs less than an HTTP request. It is empty without a socket. */
+  /** Returns the current state from a watch on the socket, which costs less than an HTTP request. It is empty if that fails. */
   async peekTransaction(request: Fields, signal: AbortSignal): Promise<Update> {
     try {
       return await runWithTimeout(REQUEST_TIMEOUT_MS, signal, async (requestSignal) => {
-        for await (const { update } of this.#getSocket().streamResponses({ watch: { ...request, explainAfterMs: 0 } }, requestSignal)) return parseFields(update);
+        const watch = { ...request, until: "TRANSACTION_STATE_SAVED", explainAfterMs: 0 };
+        // Such a watch ends at once if it has a proof, but may send the credit before the acknowledgement.
+        for await (const { update, hasMore } of this.#getSocket().streamResponses({ watch }, requestSignal)) {
+          if (!hasMore || !parseFields(update).proof) return parseFields(update);
+        }
         return {};
       });
     } catch (error) {

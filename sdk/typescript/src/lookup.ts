@@ -250,9 +250,8 @@ export class Lookup {
     const send = async (gateway: Endpoint, requestSignal: AbortSignal) => {
       this.#pruningClaims.delete(gateway);
       if (minHeight !== undefined) await gateway.waitForHeight(this.source.id, minHeight, requestSignal);
-      // This watch ends with the latest proven state, and sends no earlier one. It has no coverage, so only a proof replaces the request.
-      const watch = { ...this.buildRequest(), until: formatState("saved"), knownState: formatState("credited") };
-      const update = this.#isBulk ? await gateway.peekTransaction(watch, requestSignal) : {};
+      // A watch has no coverage, so only a proof replaces the request.
+      const update = this.#isBulk ? await gateway.peekTransaction(this.buildRequest(), requestSignal) : {};
       const response: Fields | undefined = update.proof ? { status: update } : await this.#requestProof(gateway, requestSignal);
       this.#pruningClaims.set(gateway, !response);
       const status = await this.verifyUpdate(gateway, parseFields(response?.status), requestSignal).catch((error: unknown) => this.#recordFailure(gateway, error));

@@ -149,6 +149,11 @@ await test("the wallet path on a devnet", { timeout: 600_000 }, async (context) 
     // An accepted transaction can still be lost, so these calls submit it again if necessary.
     const expected = await Promise.all(transactions.map((signed, index) => (index === 1 ? client.getStatus(signed) : client.submitAndWait(signed, { signal }))));
     assert.equal(expected[1].state, "unknown");
+    // A query may ask any gateway, and each gets a block a moment after the others.
+    for (const url of network.gateways) {
+      const reader = new sdk.Client({ ...network, gateways: [url] }, { WebSocket, useValidators: false });
+      await Promise.all(transactions.toSpliced(1, 1).map((signed) => reader.wait(signed, { signal })));
+    }
     for (const reader of [client, new sdk.Client(network, { fetch })]) assert.deepEqual(await reader.getStatuses(transactions, { signal }), expected);
   });
 
