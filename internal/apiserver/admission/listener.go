@@ -18,7 +18,9 @@ const (
 	// MaxQueuedConnections is the number of descriptors that a shedding listener needs beyond Limits.MaxConnections.
 	MaxQueuedConnections = 512
 	// A connection may wait for maxBurstDelay, which is below the SDKs' timeout, during the burst of work that a block
-	// causes. Once the queue has not been empty for maxBurstDuration, that is an overload, and maxQueueDelay applies.
+	// causes. In an overload, waiting only makes the served wallets late, so maxQueueDelay applies. That is once the queue
+	// has not been empty for maxBurstDuration, and for overloadMemory after any connection was shed.
+	overloadMemory          = 15 * time.Second
 	maxBurstDelay           = 4 * time.Second
 	maxBurstDuration        = 6 * time.Second
 	maxQueueDelay           = 500 * time.Millisecond
@@ -56,8 +58,8 @@ type sheddingListener struct {
 	// maxPreferredConnections, which are served last and closed first.
 	queues        [2][]queuedConnection
 	addressCounts map[netip.Addr]int
-	// backlogStart is when the queues were last empty.
-	backlogStart time.Time
+	// backlogStart is when the queues were last empty, and shedTime when the latest connection was shed.
+	backlogStart, shedTime time.Time
 	// refused has the shed connections of proxies, which are served first.
 	refused []net.Conn
 }
@@ -152,6 +154,7 @@ func (l *sheddingListener) signalArrival() {
 
 // shedConnection needs the mutex.
 func (l *sheddingListener) shedConnection(socket net.Conn) {
+	l.shedTime = time.Now()
 	if len(l.refused) == maxRefusedConnections || !caller.IsTrustedProxy(socket.RemoteAddr().String(), l.controller.limits.TrustedProxies) {
 		resetConnection(socket)
 		return
@@ -182,7 +185,7 @@ func (l *sheddingListener) trimQueue(maxLength int) {
 	defer l.mutex.Unlock()
 	now := time.Now()
 	maxDelay := maxBurstDelay
-	if now.Sub(l.backlogStart) > maxBurstDuration {
+	if now.Sub(l.backlogStart) > maxBurstDuration || now.Sub(l.shedTime) < overloadMemory {
 		maxDelay = maxQueueDelay
 	}
 	for _, queue := range []*[]queuedConnection{&l.queues[1], &l.queues[0]} {

@@ -101,6 +101,13 @@ func TestQueueWaitsOutABurstButNotAnOverload(t *testing.T) {
 		}
 		require.Equal(t, 13, countWaitingAfter(maxBurstDelay), "none is closed")
 		require.Equal(t, 2, countWaitingAfter(maxBurstDelay))
+
+		for range 2 {
+			_, err := listener.Accept()
+			require.NoError(t, err)
+		}
+		sockets = nil
+		require.Equal(t, 2, countWaitingAfter(maxBurstDelay), "an empty queue does not end the overload")
 	})
 }
 
