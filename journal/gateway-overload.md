@@ -63,5 +63,9 @@ Two one-core gateways got 3,600 new wallets/s for 36 s, on a shared machine. Eac
 | Before | 1,698 | 14.3 s | 25.9 s | 70 s |
 | The [event loop](wallet-event-loop.md) and four messages | 1,668 | 13.9 s | 14.1 s | 50 s |
 | The same, with 14,000 watches per core instead of 10,000 | 1,799 | 14.1 s | 14.7 s | 60 s |
+| Later code, whose accept queue holds a connection for 4 s until it has not been empty for 6 s | 2,129 | 17.4 s | 18.2 s | 74 s |
+| The same, but for 500 ms once any connection was shed | 2,336 | 14.1 s | 15.5 s | 66 s |
 
-In the second row the limit of watches refused wallets while CPU time was left. Accepting and refusing connections took 8% of the last row's profile. The rate that these cores sustain without an overload was not measured.
+In the second row the limit of watches refused wallets while CPU time was left. Accepting and refusing connections took 8% of the third row's profile.
+The longer wait lets a gateway outlast a block's burst without a refusal. In the fourth row it made 8,400 wallets miss a slot, against 400 in the fifth, probably because the queue kept emptying at the limit of watches.
+The machine's other load varied between the rows. The rate that these cores sustain without an overload was not measured.
