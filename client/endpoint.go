@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/singleflight"
 	"google.golang.org/protobuf/proto"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
@@ -45,8 +46,9 @@ type Endpoint struct {
 	socket     *transport.Socket
 	// prefetchedTip is what the sibling's latest GetTips request returned about this ledger.
 	prefetchedTip atomic.Pointer[tipAnswer]
-	// nextChallengeTime keeps a gateway that has left a bare challenge unanswered from delaying each result. The ledger's
-	// confirmationSlot guards it.
+	// challenges runs one bare challenge at a time, and so guards nextChallengeTime. That keeps a gateway that has left
+	// one unanswered from delaying each result.
+	challenges        singleflight.Group
 	nextChallengeTime bootclock.Time
 	// lastDownloadTime is when bytes of a response with isDownload last arrived, or nil.
 	lastDownloadTime atomic.Pointer[time.Time]

@@ -157,11 +157,7 @@ func (e *unavailableError) selectError(ctx context.Context) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	tally, mismatch := e.countFailures(func(failure error) bool {
-		return errors.Is(failure, lightclient.ErrUntrustedValidators) ||
-			errors.Is(failure, lightclient.ErrWrongNetwork) ||
-			errors.Is(failure, ErrNetworkFileOutdated)
-	})
+	tally, mismatch := e.countFailures(isNetworkMismatch)
 	if 2*tally.CountParties() > e.ledger.roster.CountParties() {
 		return mismatch
 	}
@@ -254,6 +250,11 @@ func hasFailedUpstream(failure error) bool {
 }
 
 func isUntrusted(failure error) bool { return errors.Is(failure, lightclient.ErrUntrustedValidators) }
+
+// isNetworkMismatch reports whether an endpoint serves headers that do not match the network file.
+func isNetworkMismatch(failure error) bool {
+	return isUntrusted(failure) || errors.Is(failure, lightclient.ErrWrongNetwork) || errors.Is(failure, ErrNetworkFileOutdated)
+}
 
 // isUnprovable reports whether an endpoint has pruned a block, or has one from before the validator set in the network file.
 func isUnprovable(failure error) bool { return isOutOfRange(failure) || isUntrusted(failure) }

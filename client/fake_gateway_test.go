@@ -115,6 +115,7 @@ type gatewayBehavior struct {
 	withholdsStates    bool
 	withholdsCredit    bool
 	balanceDelay       time.Duration
+	challengeDelay     time.Duration
 	claimsOldHeights   bool
 	// alterEvidence changes what the gateway sends, if fakeGateways.stallEvidence is set.
 	alterEvidence func(*proofrelayv1.WaitEvidence, *confirmationInputs)
@@ -124,6 +125,8 @@ type gatewayBehavior struct {
 	retractsInclusion bool
 	// falseUpdate ends each watch, which submits nothing.
 	falseUpdate *watchUpdate
+	// watchErrorCode, if set, ends each watch at once.
+	watchErrorCode string
 	// alterReceipt and alterTipConfirmation change what the gateway relays, if the network has keys.
 	alterReceipt, alterTipConfirmation func(*confirmationInputs)
 }
@@ -305,7 +308,11 @@ func (s *fakeSocket) serveRequest(ctx context.Context, request *walletRequest) {
 	case request.GetGetBalances() != nil:
 		time.Sleep(behavior.balanceDelay)
 		response.Response = &proofrelayv1.WalletResponse_Balances{Balances: s.balances}
+	case request.GetListSetChanges() != nil:
+		response.Response = &proofrelayv1.WalletResponse_SetChanges{SetChanges: new(proofrelayv1.ListValidatorSetChangesResponse)}
 	case request.GetSubmit() != nil:
+	case behavior.watchErrorCode != "":
+		response.Response = &proofrelayv1.WalletResponse_Error{Error: &proofrelayv1.WalletError{Code: behavior.watchErrorCode}}
 	case behavior.falseUpdate != nil:
 		response.Response = &proofrelayv1.WalletResponse_Update{Update: behavior.falseUpdate}
 	default:

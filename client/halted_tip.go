@@ -39,10 +39,9 @@ func (l *Ledger) findHalt(ctx context.Context, gateway *Endpoint, answer *proofr
 	if err != nil || header.Height() < l.tracker.GetVerifiedHeight() {
 		return nil
 	}
-	// Only a signer that is not current reports a halt. Its height is at most the real one, and bounds that of header.
 	reporters := make(operatorConfirmations)
 	for signer, confirmation := range confirmations {
-		if signed := trust.FindTip(confirmation.GetTips(), l.ID()); signed.GetHeight() == header.Height() && len(signed.GetNextValidatorsHash()) == 0 {
+		if reportsHalt(trust.FindTip(confirmation.GetTips(), l.ID()), header.Height()) {
 			reporters[signer] = confirmation
 		}
 	}
@@ -53,6 +52,12 @@ func (l *Ledger) findHalt(ctx context.Context, gateway *Endpoint, answer *proofr
 		return nil
 	}
 	return &haltedError{ledgerID: l.ID(), tip: signingTip{endpoint: gateway, header: header, value: parameters}}
+}
+
+// reportsHalt reports whether signed says that its ledger is halted at height. Only a signer that is not current omits
+// the validator set. Its height is at most the real one.
+func reportsHalt(signed *proofrelayv1.LedgerTip, height uint64) bool {
+	return signed.GetHeight() == height && len(signed.GetNextValidatorsHash()) == 0
 }
 
 // cacheHalt makes halt, which may be nil, the result of the tip queries that follow at once.

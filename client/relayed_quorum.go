@@ -137,32 +137,41 @@ func (c *Client) recordClaims(party trust.Party, tips []*proofrelayv1.LedgerTip,
 // All wallets that have waited through an outage need that at once, and a quorum query would cost each a handshake.
 // The caller asks a quorum if this fails.
 func (l *Ledger) confirmThroughGateway(ctx context.Context, endpoint *Endpoint, cutoff bootclock.Time) {
-	isConfirmed := func() bool {
-		_, found := l.tracker.FindConfirmed(cutoff)
-		return found
-	}
-	if l.client.operatorIndexes == nil || endpoint == nil || endpoint.socket == nil || isConfirmed() || !endpoint.socket.IsOpen() {
+	if l.client.operatorIndexes == nil || endpoint == nil || endpoint.socket == nil || l.isConfirmedSince(cutoff) || !endpoint.socket.IsOpen() {
 		return
 	}
+	// Concurrent callers share the request, so it must outlive the context of any one of them. Those of another
+	// gateway do not wait for it, or a silent gateway would delay their results.
+	finished := endpoint.challenges.DoChan("", func() (any, error) {
+		if !l.isConfirmedSince(cutoff) && !bootclock.Now().Before(endpoint.nextChallengeTime) {
+			if l.sendChallenge(context.WithoutCancel(ctx), endpoint); !l.isConfirmedSince(cutoff) {
+				endpoint.nextChallengeTime = bootclock.Now().Add(ConfirmationLifetime)
+			}
+		}
+		return struct{}{}, nil
+	})
 	select {
-	case l.confirmationSlot <- struct{}{}:
-		defer func() { <-l.confirmationSlot }()
+	case <-finished:
 	case <-ctx.Done():
-		return
 	}
-	if isConfirmed() || bootclock.Now().Before(endpoint.nextChallengeTime) {
-		return
-	}
+}
+
+func (l *Ledger) isConfirmedSince(cutoff bootclock.Time) bool {
+	_, found := l.tracker.FindConfirmed(cutoff)
+	return found
+}
+
+// sendChallenge records the claims with which gateway and other operators answer a new challenge.
+func (l *Ledger) sendChallenge(ctx context.Context, gateway *Endpoint) {
 	ctx, cancel := context.WithTimeout(ctx, challengeTimeout)
 	defer cancel()
 	drawn := drawChallenge()
-	if answer, err := endpoint.getTips(ctx, &proofrelayv1.GetTipsRequest{OmitProofs: true, Challenge: drawn.value}); err == nil {
-		l.client.recordClaims(endpoint.party, answer.GetTips(), drawn.drawTime)
-		if root, isValid := computeReceiptRoot(answer.GetReceipt(), protocol.HashLeaf(drawn.value)); isValid {
-			l.recordReceipt(endpoint, answer.GetReceipt(), trust.ComputeChallengeBatchRoot(root), drawn.drawTime)
-		}
+	answer, err := gateway.getTips(ctx, &proofrelayv1.GetTipsRequest{OmitProofs: true, Challenge: drawn.value})
+	if err != nil {
+		return
 	}
-	if !isConfirmed() {
-		endpoint.nextChallengeTime = bootclock.Now().Add(ConfirmationLifetime)
+	l.client.recordClaims(gateway.party, answer.GetTips(), drawn.drawTime)
+	if root, isValid := computeReceiptRoot(answer.GetReceipt(), protocol.HashLeaf(drawn.value)); isValid {
+		l.recordReceipt(gateway, answer.GetReceipt(), trust.ComputeChallengeBatchRoot(root), drawn.drawTime)
 	}
 }

@@ -1,11 +1,14 @@
 package client_test
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"path"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -58,4 +61,30 @@ func TestWaitForAnIDOfTheOtherLedgerEnds(t *testing.T) {
 	err := n.osprey.sdk.QueryWait(n.ctx, client.Reference{ID: reference.ID})
 	require.Equal(t, protocol.CodeWrongLedger, protocol.GetRejectionCode(err))
 	require.NoError(t, n.osprey.sdk.QueryWait(n.ctx, client.Reference{}))
+}
+
+// Only a query of a quorum can end a wait with ErrHistoryPruned or lightclient.ErrUntrustedValidators.
+func TestWaitAsksAQuorumIfEveryWatchFailsPermanently(t *testing.T) {
+	for name, breakWatches := range map[string]func(*fakeGateways){
+		"pruned blocks": func(g *fakeGateways) {
+			for index := range g.behaviors {
+				g.behaviors[index].watchErrorCode = connect.CodeOutOfRange.String()
+			}
+		},
+		"wrong network file": func(g *fakeGateways) { g.config.Ledgers[0].Validators = g.config.Ledgers[1].Validators },
+	} {
+		t.Run(name, func(t *testing.T) {
+			transfer := recordTransfer(t)
+			synctest.Test(t, func(t *testing.T) {
+				g := &fakeGateways{recordedTransfer: transfer, behaviors: make([]gatewayBehavior, 3)}
+				breakWatches(g)
+				source := g.openWallet(t)
+				ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+				defer cancel()
+				_, err := source.SubmitAndWait(ctx, g.signed, client.WaitOptions{})
+				require.Error(t, err)
+				require.Contains(t, g.listRequests(), "GetTransaction")
+			})
+		})
+	}
 }

@@ -1,11 +1,15 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"maps"
 	"time"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/bootclock"
+	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/internal/waitrule"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -14,6 +18,10 @@ import (
 // maxOrderedEvidenceAge is for how long after its inclusion evidence explains the wait for an ordered transfer. The
 // timeout of an earlier packet refunds it too, and the evidence does not rule that out.
 const maxOrderedEvidenceAge = 2 * time.Minute
+
+// maxEvidenceSetAge is how recently a quorum must have named the validator set that signs evidence. It bounds the delay
+// that a gateway can cause with keys that retire and leak during a wait.
+const maxEvidenceSetAge = 10 * time.Minute
 
 // handleEvidence fails if the evidence is forged or stale, so that the answer of such a gateway does not count.
 func (g *gatewayWatch) handleEvidence(ctx context.Context, update *proofrelayv1.WatchTransactionResponse) error {
@@ -36,15 +44,13 @@ func (g *gatewayWatch) handleEvidence(ctx context.Context, update *proofrelayv1.
 		g.task.sendEvent(answer)
 		return nil
 	}
-	// Retired keys can sign this header, which costs only time.
 	header, err := ledger.verifySignatures(ctx, gateway, evidence.GetHeader())
 	if err != nil {
 		return err
 	}
+	confirmations := ledger.verifyTipConfirmations(evidence.GetConfirmations())
 	event := waitrule.Event{
-		Kind:       waitrule.EventEvidence,
-		BlockTime:  header.CommitTime(),
-		SignedTime: ledger.findStallTime(gateway, header.Height(), ledger.verifyTipConfirmations(evidence.GetConfirmations())),
+		Kind: waitrule.EventEvidence, BlockTime: header.CommitTime(), SignedTime: ledger.findStallTime(gateway, header.Height(), confirmations),
 	}
 	if ledger != g.ledger {
 		if event.ProvesAbsence, err = verifyNoCredit(status, header, evidence); err != nil {
@@ -53,7 +59,9 @@ func (g *gatewayWatch) handleEvidence(ctx context.Context, update *proofrelayv1.
 	}
 	switch {
 	case !g.isPastLastHeight(status, header.Height()):
-		g.task.sendEvent(event)
+		if ledger.hasRecentSigners(ctx, gateway, header, confirmations) {
+			g.task.sendEvent(event)
+		}
 	case event.ProvesAbsence && header.Height() >= status.Packet.TimeoutHeight &&
 		ledger.confirmHeader(ctx, gateway, header, getReuseCutoff()) == nil:
 		g.latest = new(*status)
@@ -65,6 +73,23 @@ func (g *gatewayWatch) handleEvidence(ctx context.Context, update *proofrelayv1.
 	}
 	g.task.sendEvent(answer)
 	return nil
+}
+
+// hasRecentSigners reports whether a quorum has named the set that signed header within maxEvidenceSetAge. Retired keys
+// could otherwise forge evidence forever. A halted ledger has no such quorum, so the signed height of its halt counts too.
+func (l *Ledger) hasRecentSigners(ctx context.Context, gateway *Endpoint, header *lightclient.Header, confirmations operatorConfirmations) bool {
+	signersHash := header.ValidatorsHash()
+	maps.DeleteFunc(confirmations, func(_ trust.Party, confirmation *trust.Confirmation) bool {
+		signed := trust.FindTip(confirmation.GetTips(), l.ID())
+		return !bytes.Equal(signed.GetNextValidatorsHash(), signersHash[:]) && !reportsHalt(signed, header.Height())
+	})
+	if time.Since(l.findStallTime(gateway, header.Height(), confirmations)).Abs() < maxEvidenceSetAge {
+		return true
+	}
+	cutoff := bootclock.Now().Add(-maxEvidenceSetAge)
+	l.confirmThroughGateway(ctx, gateway, cutoff)
+	current, isConfirmed := l.tracker.FindConfirmed(cutoff)
+	return isConfirmed && l.tracker.HasHonestSigner(header, current, listSetChanges(ctx, gateway))
 }
 
 // verifyNoCredit reports whether no block of the destination up to header has credited the transfer of status.

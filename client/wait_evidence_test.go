@@ -13,6 +13,7 @@ import (
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/poll"
+	"github.com/proofrelay/proofrelay/internal/waitrule"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -121,4 +122,54 @@ func TestBareChallengeNeedsAValidReceipt(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestUnansweredChallengeDoesNotBlockAnotherGateway(t *testing.T) {
+	transfer := recordTransfer(t)
+	synctest.Test(t, func(t *testing.T) {
+		g := newKeyedGateways(transfer, gatewayBehavior{challengeDelay: 10 * time.Second})
+		source := g.openWallet(t)
+		require.NoError(t, g.sdk.Connect(t.Context()))
+		header := transfer.tips.GetTips()[0].GetHeader()
+		go func() { _, _ = source.VerifyHeader(t.Context(), source.Endpoints()[0], header) }()
+		time.Sleep(waitrule.OverdueDelay)
+		startTime := time.Now()
+		_, err := source.VerifyHeader(t.Context(), source.Endpoints()[1], header)
+		require.NoError(t, err)
+		require.Less(t, time.Since(startTime), waitrule.OverdueDelay)
+	})
+}
+
+func TestEvidenceOfARetiredSetExplainsNothing(t *testing.T) {
+	transfer := recordTransfer(t)
+	// Every operator names another set of Osprey, so the keys that sign the evidence may have leaked.
+	transfer.tips.GetTips()[1].NextValidatorsHash[0]++
+	synctest.Test(t, func(t *testing.T) {
+		g := newKeyedGateways(transfer, gatewayBehavior{})
+		g.stallEvidence, g.stallHeight, g.relayDelay = transfer.uncredited, 11, time.Hour
+		source := g.openWallet(t)
+		require.NoError(t, g.sdk.Connect(t.Context()))
+		ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+		defer cancel()
+		_, err := source.SubmitAndWait(ctx, g.signed, client.WaitOptions{})
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		require.Equal(t, 3, g.countRequests("WatchTransaction"), "each operator must be asked")
+	})
+}
+
+// A wait with an account sequence reports its rejection only once it knows that the lower numbers are included.
+func TestSequencedTransferDoesNotDeferItsInclusion(t *testing.T) {
+	transfer := recordTransfer(t)
+	transaction, err := protocol.DecodeTransaction(transfer.signed)
+	require.NoError(t, err)
+	transaction.Sequence = new(protocol.AccountSequence)
+	synctest.Test(t, func(t *testing.T) {
+		g := newKeyedGateways(transfer, gatewayBehavior{withholdsStates: true})
+		source := g.openWallet(t)
+		ctx, cancel := context.WithCancel(t.Context())
+		time.AfterFunc(2*time.Second, cancel)
+		_, err := source.SubmitAndWait(ctx, transaction.Sign(senderKey), client.WaitOptions{})
+		require.ErrorIs(t, err, context.Canceled)
+		require.Greater(t, g.countRequests("WatchTransaction"), 1, "the inclusion must be overdue after its slot")
+	})
 }

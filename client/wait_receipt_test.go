@@ -78,6 +78,7 @@ func (s *fakeSocket) answerTipsRequest(query *proofrelayv1.GetTipsRequest, behav
 	switch {
 	case !s.hasKeys:
 	case query.GetChallenge() != nil:
+		time.Sleep(behavior.challengeDelay)
 		inputs := s.buildConfirmationInputs(&proofrelayv1.ForwardedSubmission{Challenge: new(protocol.HashLeaf(query.GetChallenge()))[:]}, behavior.alterReceipt)
 		answer.Receipt = &proofrelayv1.SubmissionReceipt{Confirmations: inputs.signConfirmations(), Path: protocol.MerklePath{LeafCount: 1}.Encode()}
 	case query.GetProofLedgerId() != "":

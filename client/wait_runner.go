@@ -97,7 +97,9 @@ func (w *waiter) buildRuleConfig(ctx context.Context, first *Endpoint) waitrule.
 	config.ExpectsReceipt = w.ledger.client.operatorIndexes != nil && first.IsGateway()
 	// A caller whose deadline ends the wait before the credit gets the last known state.
 	deadline, hasDeadline := ctx.Deadline()
-	config.DefersSaved = config.ExpectsReceipt && w.options.OnProgress == nil && w.options.Until != StateSaved &&
+	// The waits for a sender's later account sequences depend on this inclusion.
+	needsSaved := w.options.OnProgress != nil || w.options.Until == StateSaved || w.senderWaits != nil
+	config.DefersSaved = config.ExpectsReceipt && !needsSaved &&
 		w.reference.decodeTransaction().Operation.Kind() == protocol.OperationTransfer && (!hasDeadline || deadline.After(config.ComputeCreditDueTime(time.Now())))
 	return config
 }
@@ -216,7 +218,8 @@ func (r *waitRunner) startWatch(isProbe bool) *waitTask {
 		}
 		report := taskReport{event: waitrule.Event{Kind: waitrule.EventFailure}, err: run(watch.ctx, watch)}
 		switch {
-		case errors.Is(report.err, errUnproven):
+		// An error that no retry ends must reach a quorum too, since only that can end the wait with it.
+		case errors.Is(report.err, errUnproven) || isOutOfRange(report.err) || isNetworkMismatch(report.err):
 			r.hasUnprovenClaim.Store(true)
 			report.event.Kind = waitrule.EventUnproven
 		case errors.Is(report.err, errUnconfirmed):

@@ -50,8 +50,11 @@ type Wait struct {
 	startTime time.Time
 	stage     Stage
 	deadline
-	// checkedTime is a time up to which no block has the next state.
+	// checkedTime is a block time up to which no block has the next state.
 	checkedTime time.Time
+	// clockLag is the most by which a signed time has been ahead of the wallet's clock. Without it, a gateway could explain
+	// the wait of a wallet whose clock is an hour behind with evidence that is an hour old.
+	clockLag time.Duration
 
 	hasPrimary bool
 	hasReceipt bool
@@ -149,10 +152,16 @@ func (w *Wait) startStage(now time.Time, stage Stage, blockTime time.Time) {
 	w.copyTime, w.pingTime = time.Time{}, time.Time{}
 	// Counting from the block, an endpoint cannot postpone a deadline by reporting that block late.
 	if w.checkedTime = now; !blockTime.IsZero() {
-		w.checkedTime = selectEarlier(blockTime, now)
+		w.recordSignedTime(now, blockTime)
+		w.checkedTime = blockTime
 	}
-	w.deadline = w.config.computeDeadline(stage, w.startTime, w.checkedTime)
+	w.deadline = w.config.computeDeadline(stage, w.startTime, selectEarlier(w.checkedTime, now))
 	w.allowResponseTime(now)
+}
+
+// recordSignedTime takes a time that validators or a quorum of operators have signed, which is therefore in the past.
+func (w *Wait) recordSignedTime(now, signedTime time.Time) {
+	w.clockLag = max(w.clockLag, signedTime.Sub(now))
 }
 
 // allowResponseTime lets a watch report a state that its endpoint already has.
@@ -195,12 +204,15 @@ func (w *Wait) handleReceipt(event *Event, actions *Actions) {
 }
 
 func (w *Wait) handleEvidence(event *Event, actions *Actions) {
-	blockTime := selectEarlier(event.BlockTime, event.Time)
+	w.recordSignedTime(event.Time, event.BlockTime)
 	if event.ProvesAbsence {
-		w.checkedTime = selectLater(w.checkedTime, blockTime)
+		w.checkedTime = selectLater(w.checkedTime, event.BlockTime)
 	}
-	expiry := ComputeEvidenceExpiry(w.config.getSchedule(w.stage), blockTime, selectEarlier(event.SignedTime, event.Time))
-	if blockTime.After(w.checkedTime) || !expiry.After(selectLater(event.Time, w.getExplainedTime())) {
+	signedTime := selectEarlier(event.SignedTime, event.Time.Add(w.clockLag))
+	expiry := ComputeEvidenceExpiry(w.config.getSchedule(w.stage), event.BlockTime, signedTime).Add(-w.clockLag)
+	// If an operator's clock is ahead, its signatures must not count as new ones until that time has come.
+	w.recordSignedTime(event.Time, event.SignedTime)
+	if event.BlockTime.After(w.checkedTime) || !expiry.After(selectLater(event.Time, w.getExplainedTime())) {
 		return
 	}
 	// Wallets that share evidence must not all start their probes at its expiry.

@@ -14,8 +14,11 @@ import (
 )
 
 const (
-	// maxUnreadResponses exceeds the number of states that a watch can report.
+	// maxUnreadResponses exceeds the number of states that a watch can report, plus maxUnreadEvidence.
 	maxUnreadResponses = 16
+	// maxUnreadEvidence is the number of unread responses from which evidence is discarded. It is renewed for as long as
+	// a wait lasts, and its loss costs only that wait a request.
+	maxUnreadEvidence = 8
 	// noSocketLifetime is how long an ErrNoSocket is remembered.
 	noSocketLifetime = time.Minute
 )
@@ -207,7 +210,7 @@ func (s *Socket) deliverResponse(current *session, response *proofrelayv1.Wallet
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	responses := current.requests[response.GetRequestId()]
-	if responses == nil {
+	if responses == nil || (len(responses) >= maxUnreadEvidence && response.GetHasMore() && response.GetUpdate().GetEvidence() != nil) {
 		return nil
 	}
 	if len(responses) == maxUnreadResponses {

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"sync"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -143,4 +144,23 @@ func TestUnreadResponsesAreBounded(t *testing.T) {
 		<-closed
 		return nil
 	}), "unread responses")
+}
+
+func TestUnreadEvidenceDoesNotEndTheConnection(t *testing.T) {
+	evidence := &proofrelayv1.WatchTransactionResponse{Evidence: new(proofrelayv1.WaitEvidence)}
+	socket := startGateway(t, upgradeWith(func(connection net.Conn) {
+		sendResponse := func(response *proofrelayv1.WalletResponse) {
+			encoded, _ := proto.Marshal(response)
+			_ = ws.WriteFrame(connection, ws.NewBinaryFrame(encoded))
+		}
+		for range 100 {
+			sendResponse(&proofrelayv1.WalletResponse{HasMore: true, Response: &proofrelayv1.WalletResponse_Update{Update: evidence}})
+		}
+		sendResponse(new(proofrelayv1.WalletResponse))
+		_, _ = wsutil.ReadClientMessage(connection, nil)
+		sendResponse(&proofrelayv1.WalletResponse{RequestId: 1})
+	}))
+	// The first request reads nothing further until a second one, whose response follows all of its own, has finished.
+	waitForSecondRequest := sync.OnceValue(func() error { return requestTips(t.Context(), socket) })
+	require.NoError(t, socket.Stream(t.Context(), newTipsRequest(), func(*proofrelayv1.WalletResponse) error { return waitForSecondRequest() }))
 }
