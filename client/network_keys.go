@@ -19,21 +19,33 @@ type GatewayKey struct {
 }
 
 // FindGatewayOperator returns the index of the entry of n.Gateways that lists url with any credentials, or -1.
-func (n *Network) FindGatewayOperator(url string) int {
-	sought, err := baseurl.Parse(url)
-	isSameURL := func(listed string) bool {
-		base, _ := baseurl.Parse(listed)
-		return err == nil && strings.EqualFold(base.Text, sought.Text)
+func (n *Network) FindGatewayOperator(url string) int { return findOperator(n.parseOperatorURLs(), url) }
+
+// parseOperatorURLs returns ListGatewayOperators without credentials and trailing slashes.
+func (n *Network) parseOperatorURLs() [][]string {
+	operators := n.ListGatewayOperators()
+	for _, urls := range operators {
+		for index, listed := range urls {
+			base, _ := baseurl.Parse(listed)
+			urls[index] = base.Text
+		}
 	}
-	return slices.IndexFunc(n.ListGatewayOperators(), func(urls []string) bool { return slices.ContainsFunc(urls, isSameURL) })
+	return operators
+}
+
+func findOperator(operators [][]string, url string) int {
+	sought, err := baseurl.Parse(url)
+	isSameURL := func(listed string) bool { return err == nil && strings.EqualFold(listed, sought.Text) }
+	return slices.IndexFunc(operators, func(urls []string) bool { return slices.ContainsFunc(urls, isSameURL) })
 }
 
 // MapOperatorKeys returns the index in n.Gateways of each key's operator.
 func (n *Network) MapOperatorKeys() (map[protocol.PublicKey]int, error) {
 	operatorIndexes := make(map[protocol.PublicKey]int)
 	hasKey := make([]bool, len(n.Gateways))
+	operators := n.parseOperatorURLs()
 	for keyIndex, key := range n.GatewayKeys {
-		index := n.FindGatewayOperator(key.URL)
+		index := findOperator(operators, key.URL)
 		if index < 0 {
 			continue
 		}
