@@ -90,8 +90,10 @@ export class WaitRule {
   readonly #startTime: number;
   #stage: Stage = "inclusion";
   #deadline: Deadline = { dueTime: NO_TIME, slackEndTime: NO_TIME };
-  /** A time up to which no block has the next state. */
+  /** A block time up to which no block has the next state. */
   #checkedTime = NO_TIME;
+  /** The most by which a signed time has been ahead of the wallet's clock. It keeps old evidence from passing as new. */
+  #clockLag = 0;
   #hasPrimary = true;
   #hasReceipt = false;
   #probe: "absent" | "started" | "answered" = "absent";
@@ -149,9 +151,15 @@ export class WaitRule {
     this.#copyTime = NO_TIME;
     this.#pingTime = NO_TIME;
     // Counting from the block, an endpoint cannot postpone a deadline by reporting that block late.
-    this.#checkedTime = blockTime === NO_TIME ? time : Math.min(blockTime, time);
-    this.#deadline = computeDeadline(this.#config, stage, this.#startTime, this.#checkedTime);
+    this.#checkedTime = blockTime === NO_TIME ? time : blockTime;
+    this.#recordSignedTime(time, blockTime);
+    this.#deadline = computeDeadline(this.#config, stage, this.#startTime, Math.min(this.#checkedTime, time));
     this.#allowResponseTime(time);
+  }
+
+  /** Takes a time that validators or a quorum of operators have signed, which is therefore in the past. */
+  #recordSignedTime(time: number, signedTime: number): void {
+    this.#clockLag = Math.max(this.#clockLag, signedTime - time);
   }
 
   /** Lets a watch report a state that its endpoint already has. */
@@ -187,10 +195,13 @@ export class WaitRule {
   }
 
   #handleEvidence(event: WaitEvent & { kind: "evidence" }, actions: Actions): void {
-    const blockTime = Math.min(event.blockTime, event.time);
+    const { blockTime } = event;
+    this.#recordSignedTime(event.time, blockTime);
     if (event.provesAbsence) this.#checkedTime = Math.max(this.#checkedTime, blockTime);
     const schedule = this.#stage === "credit" ? this.#config.destination : this.#config.source;
-    const expiry = computeEvidenceExpiry(schedule, blockTime, Math.min(event.signedTime, event.time));
+    const expiry = computeEvidenceExpiry(schedule, blockTime, Math.min(event.signedTime, event.time + this.#clockLag)) - this.#clockLag;
+    // If an operator's clock is ahead, its signatures must not count as new ones until that time has come.
+    this.#recordSignedTime(event.time, event.signedTime);
     const { overdueTime, claimCount, hasProof } = this.#attempts;
     const explainedTime = overdueTime === NO_TIME ? this.#deadline.dueTime - OVERDUE_DELAY_MS / 2 : NO_TIME;
     if (blockTime > this.#checkedTime || expiry <= Math.max(event.time, explainedTime)) return;
