@@ -185,8 +185,7 @@ func (t *absenceTally) buildStatus() (*Status, error) {
 	if t.attestations.IsComplete() {
 		status.State = StateNotIncluded
 	} else if complete, pruned := t.countHistories(); t.ledger.isQuorum(pruned) && !t.ledger.isQuorum(complete) {
-		status.Cause = t.buildPruningError()
-		status.HistoryIncomplete = errors.Is(status.Cause, ErrHistoryPruned)
+		status.setCause(t.buildPruningError())
 	}
 	return status, nil
 }

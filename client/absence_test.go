@@ -2,12 +2,15 @@ package client_test
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"strings"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/client"
@@ -111,7 +114,7 @@ func TestAttestationsOfRetiredValidatorsDoNotCount(t *testing.T) {
 }
 
 func TestPrunedTransferIsNeverReportedAsNotIncluded(t *testing.T) {
-	n := startNetwork(t)
+	n := startVersion3Network(t)
 	reference := n.commitTransfer(7)
 	n.Osprey.CommitEmptyBlocks(1)
 	n.Kestrel.CommitEmptyBlocks(int(reference.ValidUntilHeight))
@@ -126,7 +129,10 @@ func TestPrunedTransferIsNeverReportedAsNotIncluded(t *testing.T) {
 	require.Equal(t, client.StateUnknown, n.getStatus(reference).State)
 	require.NoError(t, n.kestrel.sdk.QueryWait(n.ctx, reference), "a wait outlasts the outage")
 
-	injectFault(archive, replaceResponses(&proofrelayv1.GetTransactionResponse{FirstHeight: 2, LastHeight: n.Kestrel.Height()}))
+	hideTransaction := replaceResponses(&proofrelayv1.GetTransactionResponse{FirstHeight: 2, LastHeight: n.Kestrel.Height()})
+	injectFault(archive, func(ctx context.Context, response proto.Message) error {
+		return cmp.Or(hideTransaction(ctx, response), hideBlocks(1)(ctx, response))
+	})
 	status, err := n.kestrel.sdk.Wait(n.ctx, reference, client.WaitOptions{})
 	require.ErrorIs(t, err, client.ErrHistoryPruned)
 	require.Equal(t, &client.Status{ID: reference.ID, State: client.StateUnknown, HistoryIncomplete: true, Cause: err}, status)
@@ -201,7 +207,7 @@ func TestDamagedCopyOfAPaidTransferIsNeverNotIncluded(t *testing.T) {
 }
 
 func TestResubmissionOfAPrunedTransactionIsNotReportedAsRejected(t *testing.T) {
-	n := startNetwork(t)
+	n := startVersion3Network(t)
 	signed := n.signTransfer(7)
 	n.Kestrel.CommitTransactions(signed)
 	n.Kestrel.CommitEmptyBlocks(2)
@@ -241,7 +247,7 @@ func TestTransactionWhoseSequenceAnotherHasUsedIsNotIncluded(t *testing.T) {
 }
 
 func TestRejectionOfAnUnusedSequenceSurvivesPruning(t *testing.T) {
-	n := startNetwork(t)
+	n := startVersion3Network(t)
 	n.publishFirstBlocks()
 	executed, premature := n.signSequencedTransfer(0), n.signSequencedTransfer(2)
 	n.commitTogether(executed)

@@ -15,6 +15,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/apiserver/apilimits"
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
 	"github.com/proofrelay/proofrelay/lightclient"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 func (n *testNetwork) requireOutageOfArchive(reference client.Reference, archive []*testValidator) {
@@ -36,16 +37,19 @@ func TestInclusionAtAnUnreachableArchiveIsNotPruned(t *testing.T) {
 }
 
 func TestCreditAtAnUnreachableArchiveIsNotPruned(t *testing.T) {
-	n := startNetwork(t)
+	n := startVersion3Network(t)
 	reference := n.commitTransfer(7)
 	n.RelayUntilIdle()
 	pruneHistory(n.osprey.validators[:3], n.Osprey.Height())
 	n.publishFirstBlocks()
 	firstHeight := n.Kestrel.Height()
-	injectFault(n.kestrel.validators, editResponses(func(response *proofrelayv1.GetBatchEventsResponse) {
-		proto.Reset(response)
-		response.FirstHeight = firstHeight
-	}))
+	injectFault(n.kestrel.validators, func(ctx context.Context, response proto.Message) error {
+		if events, isSearch := response.(*proofrelayv1.GetBatchEventsResponse); isSearch {
+			proto.Reset(events)
+			events.FirstHeight = firstHeight
+		}
+		return hideBlocks(2)(ctx, response)
+	})
 	n.requireOutageOfArchive(reference, n.osprey.validators[3:])
 }
 
@@ -62,7 +66,7 @@ func TestOnlyArchiveIsUsableAfterSetTurnover(t *testing.T) {
 }
 
 func TestWaitEndsIfTheOnlyArchiveHasABlockBeforeThePinnedSet(t *testing.T) {
-	n := startNetwork(t)
+	n := startVersion3Network(t)
 	reference := n.commitTransfer(7)
 	pruneHistory(n.kestrel.validators[:3], 1)
 	n.replaceValidators(4)
@@ -70,6 +74,7 @@ func TestWaitEndsIfTheOnlyArchiveHasABlockBeforeThePinnedSet(t *testing.T) {
 	n.Kestrel.CommitEmptyBlocks(int(reference.ValidUntilHeight))
 	n.publishBlocks()
 	n.openClient()
+	injectFault(n.kestrel.validators, refuseArchive)
 
 	status := n.getStatus(reference)
 	require.Equal(t, client.StateUnknown, status.State)
@@ -115,7 +120,7 @@ func TestSlowArchiveIsAwaitedAfterTheGracePeriod(t *testing.T) {
 		"pruned":   {4, client.StateUnknown, client.ErrHistoryPruned},
 	} {
 		t.Run(name, func(t *testing.T) {
-			n := startNetwork(t)
+			n := startVersion3Network(t)
 			reference := n.commitTransfer(7)
 			pruneHistory(n.kestrel.validators[:testCase.prunedCount], n.Kestrel.Height())
 			n.publishFirstBlocks()
@@ -152,7 +157,7 @@ func TestGatewayWhoseProofTimesOutHasNotPruned(t *testing.T) {
 }
 
 func TestLinkingContinuesAfterTheTimeoutOfItsQuery(t *testing.T) {
-	n := startNetwork(t)
+	n := startVersion3Network(t)
 	reference := n.commitTransfer(7)
 	n.Kestrel.CommitEmptyBlocks(apilimits.MaxBlocksPerPage + 10)
 	pruneHistory(n.kestrel.validators[:3], n.Kestrel.Height())
@@ -174,8 +179,8 @@ func TestLinkingContinuesAfterTheTimeoutOfItsQuery(t *testing.T) {
 }
 
 func TestOnlyArchiveForgesNoBlockWithRetiredKeys(t *testing.T) {
-	n := startNetwork(t)
-	fork := n.forkFirstValidator(ledgertest.Options{})
+	n := startVersion3Network(t)
+	fork := n.forkFirstValidator(ledgertest.Options{Version: protocol.Version3})
 	commitDeposit(fork)
 	fork.CommitEmptyBlocks(5)
 	n.Kestrel.CommitEmptyBlocks(3)
@@ -195,8 +200,8 @@ func TestOnlyArchiveForgesNoBlockWithRetiredKeys(t *testing.T) {
 }
 
 func TestOnlyArchiveForgesNoParentHash(t *testing.T) {
-	n := startNetwork(t)
-	fork := n.forkFirstValidator(ledgertest.Options{})
+	n := startVersion3Network(t)
+	fork := n.forkFirstValidator(ledgertest.Options{Version: protocol.Version3})
 	commitDeposit(fork)
 	fork.CommitEmptyBlocks(5)
 	n.Kestrel.CommitEmptyBlocks(3)

@@ -73,9 +73,9 @@ func (l *Ledger) searchCredits(ctx context.Context, batch batchStatuses, action 
 }
 
 // searchSettlements applies the settlements of batch. isHistoryComplete means that a quorum with every block
-// since the batch's own has no settlement of its remaining transfers. It adds the endpoints that answer to answered.
+// since the batch's own has no settlement of its remaining transfers.
 func (l *Ledger) searchSettlements(
-	ctx context.Context, batch batchStatuses, action quorumAction, answered endpointSet,
+	ctx context.Context, batch batchStatuses, action quorumAction,
 ) (isHistoryComplete bool, err error) {
 	var isTruncated bool
 	var complete trust.Tally
@@ -83,7 +83,6 @@ func (l *Ledger) searchSettlements(
 	send := l.newBatchEventsRequest(batch.buildQuery(false), batch[0].Included.Height)
 	err = searchProof(ctx, l, send, func(answer batchEvents) quorumAction {
 		batch.applyEvents(answer)
-		answered[answer.endpoint] = true
 		isTruncated = isTruncated || answer.isTruncated
 		if answer.hasWholeHistory && !isCounted[answer.endpoint] {
 			isCounted[answer.endpoint] = true
@@ -104,7 +103,7 @@ func (l *Ledger) searchSettlements(
 	for _, status := range batch {
 		if err == nil && isUnsettled(status) {
 			var isPacketHistoryComplete bool
-			isPacketHistoryComplete, err = l.searchSettlements(ctx, batchStatuses{status}, action, answered)
+			isPacketHistoryComplete, err = l.searchSettlements(ctx, batchStatuses{status}, action)
 			isHistoryComplete = isHistoryComplete && (isPacketHistoryComplete || !isUnsettled(status))
 		}
 	}

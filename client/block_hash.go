@@ -12,6 +12,7 @@ import (
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/internal/apiserver/apilimits"
+	"github.com/proofrelay/proofrelay/internal/archive"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/lightclient"
@@ -19,20 +20,30 @@ import (
 )
 
 // Retired keys can sign any block, so only its hash confirms one of theirs. Either a quorum serves that hash, or it is
-// linked: parent hashes lead to it from a later block that a quorum serves.
+// linked to a later block: by the accumulator or, before protocol version 4, by parent hashes from a block that a quorum serves.
 
 // confirmBlockHash succeeds if header, which endpoint has supplied, is of the finalized chain. A quorum has
 // recently claimed confirmedHeight.
 func (l *Ledger) confirmBlockHash(ctx context.Context, endpoint *Endpoint, header *lightclient.Header, confirmedHeight uint64) error {
 	getHash := func(ctx context.Context, isLinked bool) (protocol.Hash, error) {
-		if isLinked {
-			return l.linkBlockHash(ctx, endpoint, header.Height(), confirmedHeight)
+		if !isLinked {
+			return l.queryBlockHash(ctx, header.Height())
 		}
-		return l.queryBlockHash(ctx, header.Height())
+		anchor, err := l.getAnchor(ctx, header.Height())
+		if err == nil && header.Height() <= anchor.Header.Height() {
+			if isOld := anchor.IsBeforeAccumulator(header.Height()); !isOld || anchor.Seal.LeafCount > 0 {
+				if err := l.history.getReader().VerifyHash(ctx, anchor.Anchor, header); err == nil || !isOld {
+					return header.Hash(), err
+				}
+			}
+		}
+		return l.linkBlockHash(ctx, endpoint, header.Height(), confirmedHeight)
 	}
 	var cause error
 	for answer := range endpoints.Ask(ctx, []bool{false, true}, endpoints.Timing{HedgeDelay: hedgeDelay, Timeout: math.MaxInt64}, getHash) {
-		if cause = answer.Err; cause != nil {
+		if cause = answer.Err; errors.Is(cause, archive.ErrWrongBlock) {
+			break
+		} else if cause != nil {
 			continue
 		}
 		if answer.Value == header.Hash() {
@@ -69,8 +80,8 @@ func (l *Ledger) queryBlockHash(ctx context.Context, height uint64) (protocol.Ha
 	return protocol.Hash{}, fmt.Errorf("no quorum serves block %d", height)
 }
 
-// linkBlockHash follows the parent hashes in the headers of archive down to height.
-func (l *Ledger) linkBlockHash(ctx context.Context, archive *Endpoint, height, confirmedHeight uint64) (_ protocol.Hash, err error) {
+// linkBlockHash follows the parent hashes in the headers of endpoint down to height.
+func (l *Ledger) linkBlockHash(ctx context.Context, endpoint *Endpoint, height, confirmedHeight uint64) (_ protocol.Hash, err error) {
 	link, found := l.hashLinks.findLowestFrom(height)
 	if !found {
 		link, err = l.queryLinkAbove(ctx, height, confirmedHeight)
@@ -82,7 +93,7 @@ func (l *Ledger) linkBlockHash(ctx context.Context, archive *Endpoint, height, c
 				hasProgress.Store(true)
 			}
 		}
-		link, err = downloadLowerLink(ctx, archive, link, min(link.height-height, apilimits.MaxBlocksPerPage))
+		link, err = downloadLowerLink(ctx, endpoint, link, min(link.height-height, apilimits.MaxBlocksPerPage))
 	}
 	return link.hash, err
 }
@@ -102,11 +113,11 @@ func (l *Ledger) queryLinkAbove(ctx context.Context, height, confirmedHeight uin
 }
 
 // downloadLowerLink returns the link that is blockCount blocks below link.
-func downloadLowerLink(ctx context.Context, archive *Endpoint, link hashLink, blockCount uint64) (hashLink, error) {
+func downloadLowerLink(ctx context.Context, endpoint *Endpoint, link hashLink, blockCount uint64) (hashLink, error) {
 	query := &proofrelayv1.GetBlockEventsRequest{FirstHeight: link.height - blockCount + 1, MaxBlocks: uint32(blockCount)}
 	var headers []*lightclient.Header
 	for query.GetMaxBlocks() > 0 {
-		response, err := getBlockEventsMethod.callAt(ctx, archive, query)
+		response, err := getBlockEventsMethod.callAt(ctx, endpoint, query)
 		if err != nil {
 			return link, err
 		}

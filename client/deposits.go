@@ -47,14 +47,14 @@ type Deposit struct {
 type DepositPage struct {
 	Height   uint64
 	Deposits []Deposit
-	// Cursor resumes after this block. Store it for empty pages too, at least occasionally, or the
-	// cursor of an idle address falls out of the retained history.
+	// Cursor resumes after this block. Store it for empty pages too, at least occasionally, so that
+	// a restart need not read them again.
 	Cursor Cursor
 }
 
 // FollowDeposits yields one page per finalized block from cursor on, verified to hold every deposit
-// to receiver. It ends as FollowEvents does: a cursor older than the retained history is
-// ErrHistoryPruned, never a gap. A cursor that lacks this ledger's Origin or fails CheckStartHeight is rejected.
+// to receiver. It ends as FollowEvents does, and never skips a
+// block. A cursor that lacks this ledger's Origin or fails CheckStartHeight is rejected.
 func (l *Ledger) FollowDeposits(
 	ctx context.Context, receiver protocol.Address, cursor Cursor,
 ) iter.Seq2[DepositPage, error] {

@@ -168,7 +168,7 @@ func removeBody(event *proofrelayv1.Event) *proofrelayv1.Event {
 }
 
 func TestPrunedHistoryIsAnErrorAndNeverAGap(t *testing.T) {
-	n := startNetwork(t)
+	n := startVersion3Network(t)
 	expected := n.commitDeposits()
 	pruneHistory(n.kestrel.validators[:3], 1)
 	n.publishBlocks()
@@ -287,12 +287,12 @@ func TestFollowerOutlastsAnOutageOfTheOnlyArchive(t *testing.T) {
 	pruneHistory(n.kestrel.validators[:3], 1)
 	n.publishBlocks()
 	var requestCount atomic.Int64
-	injectFault(n.kestrel.validators[3:], func(ctx context.Context, response proto.Message) error {
+	injectFault(n.kestrel.validators[3:], withoutArchive(func(ctx context.Context, response proto.Message) error {
 		if requestCount.Add(1) > 3 {
 			return nil
 		}
 		return failWithCode(connect.CodeUnavailable)(ctx, response)
-	})
+	}))
 
 	deposits, err := collectDeposits(n.ctx, n.kestrel, client.Cursor{})
 	require.NoError(t, err)

@@ -27,10 +27,10 @@ var (
 	// ErrOverloaded is the ErrUnavailable of endpoints that refuse work for now. If signing fails with it, no
 	// transaction exists. Retry after a growing delay.
 	ErrOverloaded = fmt.Errorf("%w because of an overload", ErrUnavailable)
-	// ErrArchiveUnavailable is the ErrUnavailable for blocks that the answering endpoints have pruned, and that one which
-	// has failed may retain.
+	// ErrArchiveUnavailable is the ErrUnavailable for a finalized block that no endpoint or archive serves now.
 	ErrArchiveUnavailable = fmt.Errorf("%w", ErrUnavailable)
-	// ErrHistoryPruned means that the endpoints no longer retain the requested blocks.
+	// ErrHistoryPruned means that the requested blocks precede protocol version 4, and that every endpoint and mirror
+	// has answered that it lacks them.
 	ErrHistoryPruned = errors.New("height is older than the retained history")
 	// ErrNetworkFileOutdated means that a network file of release 0.1.0 met protocol version 2.
 	ErrNetworkFileOutdated = trust.ErrNetworkFileOutdated
@@ -231,9 +231,9 @@ func (l *Ledger) requireAllAnswers(answered endpointSet, reason string) error {
 	return nil
 }
 
-func newArchiveError(failed *Endpoint, reason string) error {
+func newArchiveError(failed fmt.Stringer, reason string) error {
 	return fmt.Errorf("%w: %s, and %s, which may retain more blocks, has failed; "+
-		"restore that endpoint or remove it from the network file", ErrArchiveUnavailable, reason, failed.URL)
+		"restore that endpoint or remove it from the network file", ErrArchiveUnavailable, reason, failed)
 }
 
 // IsHistoryMissing is for a caller that treats a pruned block and one of an unreachable archive alike.
@@ -243,7 +243,7 @@ func IsHistoryMissing(err error) bool {
 
 func isOutOfRange(failure error) bool { return connect.CodeOf(failure) == connect.CodeOutOfRange }
 
-// hasFailedUpstream reports whether a gateway lacks a block that it may copy later.
+// hasFailedUpstream reports whether a gateway of release 0.3.0 lacks a block that it may copy later.
 func hasFailedUpstream(failure error) bool {
 	connectErr, ok := errors.AsType[*connect.Error](failure)
 	return ok && connectErr.Meta().Get(apilimits.UpstreamFailedHeader) != ""

@@ -40,7 +40,7 @@ type EncodedBlock struct {
 func (l *Ledger) verifyBlock(
 	ctx context.Context, endpoint *Endpoint, message *proofrelayv1.BlockEvents,
 ) (*Block, error) {
-	header, err := l.VerifyHeader(ctx, endpoint, message.GetHeader())
+	header, err := l.verifyPastHeader(ctx, endpoint, message.GetHeader())
 	if err != nil {
 		return nil, err
 	}

@@ -17,7 +17,6 @@ import (
 	"github.com/proofrelay/proofrelay/internal/apiserver/apilimits"
 	"github.com/proofrelay/proofrelay/internal/bootclock"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
-	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -36,19 +35,15 @@ type pageQuery struct {
 	isFollowing bool
 	// maxHedgeDelay is 0 for maxPageHedgeDelay.
 	maxHedgeDelay time.Duration
-	// isCopying means that a block which fails verification is not missing, because the caller may verify it with an Ancestry.
+	// isCopying means that the caller needs the votes of each header, so only the API can serve the page.
 	isCopying bool
 	// isOutlined lets the last block lack its large bodies.
 	isOutlined bool
-	// responseTimeout, if set, bounds each endpoint's response, but not its verification.
-	responseTimeout time.Duration
-	// ancestry, if set, authenticates the page instead of the network file's validator set.
-	ancestry *Ancestry
 }
 
 // GetEncodedBlocks returns 1 to maxBlocks verified blocks from firstHeight on, with all their events. It asks
-// preferred first, unless that is nil. It fails with ErrHistoryPruned if no endpoint retains firstHeight, and
-// with ErrArchiveUnavailable if only one that has failed may.
+// preferred first, unless that is nil. Every header has verified votes, so it reads no archive. If no endpoint serves
+// firstHeight, its errors are those of ReadEvents.
 func (l *Ledger) GetEncodedBlocks(
 	ctx context.Context, preferred *Endpoint, firstHeight uint64, maxBlocks int,
 ) ([]*EncodedBlock, error) {
@@ -64,6 +59,7 @@ func (l *Ledger) GetEncodedBlocks(
 // GetOutlinedBlocks is GetEncodedBlocks, but the last block may lack bodies, which DownloadEventBodies adds.
 func (l *Ledger) GetOutlinedBlocks(ctx context.Context, preferred *Endpoint, firstHeight uint64, maxBlocks int) ([]*EncodedBlock, error) {
 	return l.downloadEncodedBlocks(ctx, pageQuery{
+		isCopying:   true,
 		isOutlined:  true,
 		firstHeight: firstHeight,
 		maxBlocks:   min(maxBlocks, apilimits.MaxBlocksPerPage),
@@ -74,11 +70,36 @@ func (l *Ledger) GetOutlinedBlocks(ctx context.Context, preferred *Endpoint, fir
 
 // downloadEncodedBlocks returns one or more blocks, with the bodies of exactly the events that query selects.
 func (l *Ledger) downloadEncodedBlocks(ctx context.Context, query pageQuery) ([]*EncodedBlock, error) {
-	return l.downloadPage(ctx, query, l.newPageRequest(query))
+	query.maxBlocks = cmp.Or(query.maxBlocks, apilimits.MaxBlocksPerPage)
+	if l.prefersArchives(query) {
+		if blocks, err := l.readArchivedPage(ctx, query); err == nil {
+			return blocks, nil
+		}
+	}
+	blocks, err := l.downloadPage(ctx, query)
+	switch {
+	case err == nil:
+		return blocks, nil
+	case query.isCopying:
+		return nil, l.checkPruning(ctx, query.firstHeight, l.detectPruning(err, query.firstHeight))
+	case l.mayBeArchived(err):
+		return l.readMissingPage(ctx, query, l.detectMissingBlock(err, query.firstHeight, isUnprovable))
+	default:
+		return nil, err
+	}
 }
 
-// downloadPage is downloadEncodedBlocks with send as its page request.
-func (l *Ledger) downloadPage(ctx context.Context, query pageQuery, send request[[]*EncodedBlock]) ([]*EncodedBlock, error) {
+// downloadDecodedBlock returns the finalized block at height with its events of kinds.
+func (l *Ledger) downloadDecodedBlock(ctx context.Context, height uint64, kinds []protocol.EventKind) (*Block, error) {
+	blocks, err := l.downloadFinalizedBlocks(ctx, height, 1, kinds)
+	if err != nil {
+		return nil, err
+	}
+	return blocks[0].decode()
+}
+
+// downloadPage is downloadEncodedBlocks from the endpoints' API.
+func (l *Ledger) downloadPage(ctx context.Context, query pageQuery) ([]*EncodedBlock, error) {
 	timing := endpoints.Timing{HedgeDelay: hedgeDelay, Timeout: 4 * requestTimeout, Latency: &l.pageLatency}
 	timing.MaxHedgeDelay = cmp.Or(query.maxHedgeDelay, maxPageHedgeDelay)
 	if query.isFollowing {
@@ -87,7 +108,7 @@ func (l *Ledger) downloadPage(ctx context.Context, query pageQuery, send request
 	answer := downloadInTurn(ctx, l, endpoints.Request[*Endpoint, []*EncodedBlock]{
 		Timing:    timing,
 		Preferred: query.preferred,
-		Send:      send,
+		Send:      l.newPageRequest(query),
 	})
 	err := answer.Err
 	if err == nil {
@@ -98,19 +119,13 @@ func (l *Ledger) downloadPage(ctx context.Context, query pageQuery, send request
 			err = l.downloadMissingBodies(ctx, answer.Value[len(answer.Value)-1])
 		}
 	}
-	switch {
-	case err != nil && query.isCopying:
-		return nil, l.detectPruning(err, query.firstHeight)
-	case err != nil:
-		return nil, l.detectMissingBlock(err, query.firstHeight, isUnprovable)
-	}
-	return answer.Value, nil
+	return answer.Value, err
 }
 
 func (l *Ledger) newPageRequest(query pageQuery) request[[]*EncodedBlock] {
 	message := &proofrelayv1.GetBlockEventsRequest{
 		FirstHeight:        query.firstHeight,
-		MaxBlocks:          uint32(cmp.Or(query.maxBlocks, apilimits.MaxBlocksPerPage)),
+		MaxBlocks:          uint32(query.maxBlocks),
 		WaitMs:             uint32(hedgeDelay.Milliseconds()),
 		OmitLargeBodies:    true,
 		OutlineLargeBlocks: query.isOutlined,
@@ -122,9 +137,7 @@ func (l *Ledger) newPageRequest(query pageQuery) request[[]*EncodedBlock] {
 		message.Kinds = append(message.Kinds, uint32(kind))
 	}
 	return func(ctx context.Context, endpoint *Endpoint) ([]*EncodedBlock, error) {
-		responseCtx, cancel := context.WithTimeout(ctx, cmp.Or(query.responseTimeout, maxDownloadDuration))
-		defer cancel()
-		response, err := getBlockEventsMethod.callAt(responseCtx, endpoint, message)
+		response, err := getBlockEventsMethod.callAt(ctx, endpoint, message)
 		switch blockCount := len(response.GetBlocks()); {
 		case err != nil:
 			return nil, err
@@ -142,9 +155,6 @@ func (l *Ledger) newPageRequest(query pageQuery) request[[]*EncodedBlock] {
 		if err != nil {
 			return nil, err
 		}
-		if query.ancestry != nil {
-			return blocks, query.ancestry.linkPage(ctx, endpoint, blocks)
-		}
 		return blocks, l.confirmPage(ctx, endpoint, blocks, cutoff)
 	}
 }
@@ -154,14 +164,8 @@ func (l *Ledger) newPageRequest(query pageQuery) request[[]*EncodedBlock] {
 func (l *Ledger) verifyPage(
 	ctx context.Context, endpoint *Endpoint, messages []*proofrelayv1.BlockEvents, query pageQuery,
 ) ([]*EncodedBlock, error) {
-	verifySignatures := func(ctx context.Context, encoded []byte) (*lightclient.Header, error) {
-		if query.ancestry != nil {
-			return query.ancestry.verifyCommit(l.identity, encoded)
-		}
-		return l.verifySignatures(ctx, endpoint, encoded)
-	}
 	// The last header leads through every set change of the page, so these are downloaded only once.
-	if _, err := verifySignatures(ctx, messages[len(messages)-1].GetHeader()); err != nil {
+	if _, err := l.verifySignatures(ctx, endpoint, messages[len(messages)-1].GetHeader()); err != nil {
 		return nil, err
 	}
 	blocks := make([]*EncodedBlock, len(messages))
@@ -169,7 +173,7 @@ func (l *Ledger) verifyPage(
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for index := 0; index < len(messages) && groupCtx.Err() == nil; index++ {
 		group.Go(func() error {
-			header, err := verifySignatures(groupCtx, messages[index].GetHeader())
+			header, err := l.verifySignatures(groupCtx, endpoint, messages[index].GetHeader())
 			if err != nil {
 				return err
 			}

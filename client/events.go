@@ -19,7 +19,7 @@ const (
 	largePageSize   = 4 << 20
 )
 
-// Block is a verified header with some of its block's events, in order.
+// Block is a verified header with some of its block's events, in order. A header from an archive has no votes.
 type Block struct {
 	Header *lightclient.Header
 	Events []protocol.Event
@@ -29,8 +29,8 @@ type Block struct {
 func (b *Block) Height() uint64 { return b.Header.Height() }
 
 // FollowEvents yields every finalized block from firstHeight on, each verified to hold all its
-// events of the given kinds. It waits through stalls and outages. It ends only with an error: that
-// of ctx, ErrHistoryPruned if every endpoint has pruned the next block, or
+// events of the given kinds. It waits through stalls and outages, also while no archive serves the next block. It
+// ends only with an error: that of ctx, ErrHistoryPruned at a gap from before protocol version 4, or
 // lightclient.ErrUntrustedValidators, lightclient.ErrWrongNetwork or ErrNetworkFileOutdated if the network file
 // does not lead to that block.
 func (l *Ledger) FollowEvents(
@@ -39,17 +39,25 @@ func (l *Ledger) FollowEvents(
 	return l.streamEvents(ctx, firstHeight, streamEnd{lastHeight: math.MaxUint64}, kinds)
 }
 
-// ReadEvents is FollowEvents for the finalized blocks up to lastHeight. An outage ends it with ErrUnavailable.
+// ReadEvents is FollowEvents for the finalized blocks up to lastHeight. An outage ends it with ErrUnavailable, and
+// a block that nobody serves with ErrArchiveUnavailable.
 func (l *Ledger) ReadEvents(
 	ctx context.Context, firstHeight, lastHeight uint64, kinds ...protocol.EventKind,
 ) iter.Seq2[*Block, error] {
 	return l.streamEvents(ctx, firstHeight, streamEnd{lastHeight: lastHeight, endsOnOutage: true}, kinds)
 }
 
+// scanEvents is ReadEvents up to a height that is known to be finalized.
+func (l *Ledger) scanEvents(ctx context.Context, firstHeight, lastHeight uint64, kinds ...protocol.EventKind) iter.Seq2[*Block, error] {
+	return l.streamEvents(ctx, firstHeight, streamEnd{lastHeight: lastHeight, endsOnOutage: true, isFinalized: true}, kinds)
+}
+
 // streamEnd says what ends a stream of blocks, apart from an error that no retry resolves.
 type streamEnd struct {
 	lastHeight   uint64
 	endsOnOutage bool
+	// isFinalized means that the caller has verified a header at lastHeight or above, so no request waits for a block.
+	isFinalized bool
 }
 
 func (l *Ledger) streamEvents(
@@ -58,8 +66,10 @@ func (l *Ledger) streamEvents(
 	return func(yield func(*Block, error) bool) {
 		for nextHeight := max(firstHeight, 1); nextHeight <= end.lastHeight; {
 			maxBlocks := int(min(end.lastHeight-nextHeight+1, apilimits.MaxBlocksPerPage))
-			page, err := l.downloadEventPage(ctx, pageQuery{firstHeight: nextHeight, maxBlocks: maxBlocks, kinds: kinds, isFollowing: true})
-			if errors.Is(err, ErrUnavailable) && !end.endsOnOutage {
+			page, err := l.downloadEventPage(ctx, pageQuery{firstHeight: nextHeight, maxBlocks: maxBlocks, kinds: kinds, isFollowing: !end.isFinalized})
+			if errors.Is(err, ErrArchiveUnavailable) && !end.endsOnOutage {
+				err = sleepFor(ctx, endpoints.MaxOutageBackoff)
+			} else if errors.Is(err, ErrUnavailable) && !end.endsOnOutage {
 				err = sleepFor(ctx, endpoints.MinBackoff)
 			}
 			if err != nil {

@@ -9,12 +9,16 @@ import (
 	"net/http/httptest"
 	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 )
 
 // fault edits a validator's honest response in place, delays it, or replaces it by an error.
@@ -46,6 +50,29 @@ func replaceResponses(replacement proto.Message) fault {
 			proto.Reset(response)
 			proto.Merge(response, replacement)
 		}
+	})
+}
+
+// withoutArchive returns injected for validators that serve no archive.
+func withoutArchive(injected fault) fault {
+	return func(ctx context.Context, response proto.Message) error {
+		if _, isArchive := response.(*archiveResponse); isArchive {
+			return errors.New("injected failure of the archive")
+		}
+		return injected(ctx, response)
+	}
+}
+
+// refuseArchive makes validators serve no archive, like those of release 0.3.0.
+var refuseArchive = withoutArchive(func(context.Context, proto.Message) error { return nil })
+
+// hideBlocks returns a fault that hides every settlement and delivery, and the blocks up to lastHeight.
+func hideBlocks(lastHeight uint64) fault {
+	return withoutArchive(func(ctx context.Context, response proto.Message) error {
+		if page, _ := response.(*proofrelayv1.GetBlockEventsResponse); len(page.GetBlocks()) > 0 && page.GetBlocks()[0].GetHeight() <= lastHeight {
+			return failWithCode(connect.CodeOutOfRange)(ctx, response)
+		}
+		return hideBatchEvents(ctx, response)
 	})
 }
 
@@ -81,6 +108,9 @@ func countRequests(validators []*testValidator) (requestCount int) {
 	return requestCount
 }
 
+// archiveResponse stands for a file of a validator's archive, which a fault can delay or refuse, but not edit.
+type archiveResponse = emptypb.Empty
+
 // tamperingTransport applies each validator's fault to its successful responses.
 type tamperingTransport struct {
 	http.RoundTripper
@@ -88,13 +118,23 @@ type tamperingTransport struct {
 }
 
 func (t *tamperingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	v := t.validators[slices.IndexFunc(t.validators, func(v *testValidator) bool { return v.address == request.URL.Host })]
+	index := slices.IndexFunc(t.validators, func(v *testValidator) bool { return v.address == request.URL.Host })
+	if index < 0 { // A mirror.
+		return t.RoundTripper.RoundTrip(request)
+	}
+	v := t.validators[index]
 	v.mutex.Lock()
 	v.requestCount++
 	injected := v.fault
 	v.mutex.Unlock()
 
 	response, err := t.RoundTripper.RoundTrip(request)
+	if err == nil && injected != nil && strings.Contains(request.URL.Path, "/archive/") {
+		if err := injected(request.Context(), new(archiveResponse)); err != nil {
+			return nil, errors.Join(err, response.Body.Close())
+		}
+		return response, nil
+	}
 	if err != nil || injected == nil || response.StatusCode != http.StatusOK {
 		return response, err
 	}

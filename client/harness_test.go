@@ -59,6 +59,12 @@ func startNetwork(t *testing.T) *testNetwork {
 	return startNetworkOfSize(t, 4)
 }
 
+// startVersion3Network is startNetwork without an accumulator, so its history can have gaps.
+func startVersion3Network(t *testing.T) *testNetwork {
+	t.Parallel()
+	return startNetworkWith(t, ledgertest.Options{Version: protocol.Version3})
+}
+
 func startNetworkOfSize(t testing.TB, validatorCount int) *testNetwork {
 	return startNetworkWith(t, ledgertest.Options{ValidatorCount: validatorCount})
 }
@@ -168,7 +174,7 @@ type testValidator struct {
 }
 
 func startValidator(t testing.TB, source *ledgertest.Ledger, key protocol.PrivateKey) *testValidator {
-	storage, err := store.Open(store.Options{Directory: "data", FS: vfs.NewMem(), BlockInterval: time.Second})
+	storage, err := store.Open(store.Options{Directory: "data", FS: vfs.NewMem(), BlockInterval: time.Second, Identity: source.Parameters.Identity()})
 	require.NoError(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
@@ -198,6 +204,7 @@ func (v *testValidator) publishBlocks() {
 		require.NoError(v.t, v.store.AppendBlock(&store.LoggedBlock{
 			Height: height, Items: block.Items, SignedHeader: header, ChangesValidatorSet: block.Header.ChangesValidators(),
 		}))
+		v.store.SetAccumulatorFirstHeight(block.State.GetAccumulatorFirstHeight())
 		require.NoError(v.t, v.store.AppendEvents(height, block.Events))
 		v.tip.Publish(&chain.PublishedBlock{Height: height, SignedHeader: header, State: block.State})
 	}
@@ -206,7 +213,13 @@ func (v *testValidator) publishBlocks() {
 // pruneHistory makes the history of validators, which have no block yet, start after height.
 func pruneHistory(validators []*testValidator, height uint64) {
 	for _, v := range validators {
-		require.NoError(v.t, v.store.ImportSnapshot(&store.LoggedBlock{Height: height}, nil, func(io.Writer) error { return nil }))
+		var changes []store.ValidatorSetChange
+		for changeHeight := uint64(1); changeHeight <= min(height, v.ledger.Height()); changeHeight++ {
+			if header := v.ledger.GetBlock(changeHeight).Header; header.ChangesValidators() {
+				changes = append(changes, store.ValidatorSetChange{Height: changeHeight, SignedHeader: header.Encode()})
+			}
+		}
+		require.NoError(v.t, v.store.ImportSnapshot(&store.LoggedBlock{Height: height}, changes, func(io.Writer) error { return nil }))
 	}
 }
 

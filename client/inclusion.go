@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -130,8 +131,36 @@ func (s inclusionSearch) searchEndpoints(ctx context.Context, id protocol.Hash, 
 		return nil, err
 	}
 	status, err := absences.buildStatus()
-	if err != nil || !errors.Is(status.Cause, ErrArchiveUnavailable) {
+	if err != nil || status.Cause == nil {
 		return status, err
+	}
+	window := absences.attestations.Required
+	var scanErr error
+	if absences.isWindowKnown {
+		var isAbsent bool
+		isAbsent, scanErr = s.scanWindow(ctx, window)
+		switch found := proven.Load(); {
+		case found != nil:
+			return new(*found), nil
+		case isAbsent:
+			return &Status{ID: id, State: StateNotIncluded, LastFailure: status.LastFailure}, nil
+		case scanErr == nil:
+			status.setCause(nil)
+			return status, nil
+		}
+	}
+	buildStatus := func() (*Status, error) {
+		status, err := absences.buildStatus()
+		if err == nil {
+			status.setCause(s.ledger.checkPruning(ctx, window.FirstHeight, status.Cause))
+			if status.HistoryIncomplete && errors.Is(scanErr, ErrArchiveUnavailable) {
+				status.setCause(scanErr)
+			}
+		}
+		return status, cmp.Or(ctx.Err(), err)
+	}
+	if !errors.Is(status.Cause, ErrArchiveUnavailable) {
+		return buildStatus()
 	}
 	// A slow archive, or the confirmation of a retired set's block, can outlast the grace period that follows a quorum
 	// of pruned endpoints.
@@ -151,7 +180,7 @@ func (s inclusionSearch) searchEndpoints(ctx context.Context, id protocol.Hash, 
 	if err := ctx.Err(); err != nil {
 		return status, err
 	}
-	return absences.buildStatus()
+	return buildStatus()
 }
 
 // withLinkingTimeout gives each call of send requestTimeout, and repeats it while it links blocks.

@@ -58,6 +58,8 @@ func (g *mockGateway) routeRequest(request *http.Request, transport http.RoundTr
 	switch path.Base(request.URL.Path) {
 	case "GetTips":
 		message = g.buildTips()
+	case "GetCoverage":
+		message = new(proofrelayv1.GetCoverageResponse)
 	case "GetTransferProof":
 		if g.transferProofErr != nil {
 			return nil, g.transferProofErr

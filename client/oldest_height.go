@@ -5,68 +5,125 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
-	"sync"
 	"time"
-
-	"connectrpc.com/connect"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
-	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// reachabilityTimeout is how long FindOldestHeightFrom waits for each response of an endpoint.
+// reachabilityTimeout is how long FindOldestHeightFrom waits for each block.
 const reachabilityTimeout = 5 * time.Second
 
 // maxProbedRanges bounds the requests that the false claims of one endpoint can cause in a search.
 const maxProbedRanges = 8
 
-// Gap is a range of blocks, possibly empty, of which no endpoint can prove any.
+// Gap is a range of blocks from before protocol version 4, possibly empty, of which no endpoint or archive can prove any.
 type Gap struct {
-	// NextHeight follows the gap. The endpoints may prune that block too before it is read.
+	// NextHeight follows the gap.
 	NextHeight uint64
-	// HasUnverifiableBlocks means that some of the blocks are retained, but precede the validator set in the network file.
+	// HasUnverifiableBlocks means that some of the blocks are retained, but precede the validator set in the network file,
+	// and neither a seal nor parent hashes lead to them.
 	HasUnverifiableBlocks bool
 }
 
-// FindOldestHeight returns the end of the result of FindGap for height 1, where a new follower can start. The history can
-// have gaps after that block.
+// FindOldestHeight returns the end of the result of FindGap for height 1. The history can have gaps after that block.
 func (l *Ledger) FindOldestHeight(ctx context.Context) (uint64, error) {
 	gap, err := l.FindGap(ctx, 1)
 	return gap.NextHeight, err
 }
 
-// FindGap returns the gap that starts at firstHeight. It fails with ErrUnavailable if an endpoint that may have one of its
-// blocks fails or times out, so a caller may skip the gap permanently.
+// FindGap returns the gap that starts at firstHeight. It fails with ErrUnavailable if an endpoint or a mirror that may have
+// one of its blocks fails, so a caller may skip the gap permanently. No block of protocol version 4 is in a gap.
 func (l *Ledger) FindGap(ctx context.Context, firstHeight uint64) (Gap, error) {
-	search := heightSearch{ledger: l, needsAllAnswers: true}
-	height, err := search.findNextHeight(ctx, max(firstHeight, 1))
-	return Gap{NextHeight: height, HasUnverifiableBlocks: search.hasUnverifiableBlocks}, err
+	return l.findGap(ctx, firstHeight, true)
 }
 
-// FindOldestHeightFrom returns the oldest block from minHeight on that an endpoint proves within 5 s. Most gateways and most
-// validators must lack the block before, but a slow or failing endpoint may have it. Only FindGap shows that none has.
+// FindOldestHeightFrom returns the oldest block from minHeight on that is served within 5 s. A slow or failing endpoint or
+// archive may have the blocks before it.
 func (l *Ledger) FindOldestHeightFrom(ctx context.Context, minHeight uint64) (uint64, error) {
-	search := heightSearch{ledger: l}
-	height, err := search.findNextHeight(ctx, max(minHeight, 1))
-	if height <= max(minHeight, 1) {
-		return height, err
-	}
-	// The endpoints prune during the search. A doubling step overtakes them, however slow a probe is.
-	for step := uint64(1); err == nil; step *= 2 {
-		if err = search.probeBlock(ctx, height); !search.isMissing(err) {
-			break
-		}
-		height, err = height+step, nil
-	}
-	return height, err
+	gap, err := l.findGap(ctx, minHeight, false)
+	return gap.NextHeight, err
 }
 
-// ListClaimedRanges returns the heights that endpoint claims to retain. They have no proof.
-func (l *Ledger) ListClaimedRanges(ctx context.Context, endpoint *Endpoint) ([]*proofrelayv1.HeightRange, error) {
+func (l *Ledger) findGap(ctx context.Context, firstHeight uint64, needsAllAnswers bool) (gap Gap, _ error) {
+	timeout := reachabilityTimeout
+	if needsAllAnswers {
+		timeout = maxDownloadDuration
+	}
+	// probeBlock moves missingHeight or gap.NextHeight to height.
+	var missingHeight uint64
+	probeBlock := func(height uint64) error {
+		probeCtx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		query := pageQuery{firstHeight: height, maxBlocks: 1, kinds: []protocol.EventKind{protocol.EventBlockSummary}, maxHedgeDelay: hedgeDelay}
+		_, err := l.downloadEncodedBlocks(probeCtx, query)
+		gap.HasUnverifiableBlocks = gap.HasUnverifiableBlocks || isUntrusted(err)
+		if isUntrusted(err) || errors.Is(err, ErrHistoryPruned) || (!needsAllAnswers && err != nil) {
+			missingHeight = height
+			return ctx.Err()
+		}
+		gap.NextHeight = height
+		return err
+	}
+	if err := probeBlock(max(firstHeight, 1)); err != nil || missingHeight == 0 {
+		return gap, err
+	}
+	anchor, err := l.getAnchor(ctx, missingHeight+1)
+	if err != nil {
+		return Gap{}, err
+	}
+	if gap.NextHeight = max(anchor.Header.Height(), missingHeight); needsAllAnswers {
+		gap.NextHeight = cmp.Or(anchor.Accumulator.FirstHeight, gap.NextHeight)
+	}
+	// A bisection alone can miss a range between two gaps.
+	candidates, err := l.listClaimedBounds(ctx, missingHeight, min(timeout, 4*requestTimeout))
+	if !needsAllAnswers {
+		err = ctx.Err()
+	}
+	for index := 0; err == nil && index < len(candidates) && candidates[index] < gap.NextHeight; index++ {
+		err = probeBlock(candidates[index])
+	}
+	for height := gap.NextHeight - 1; err == nil && missingHeight+1 < gap.NextHeight; height = (missingHeight + gap.NextHeight) / 2 {
+		err = probeBlock(height)
+	}
+	if err != nil {
+		return Gap{}, err
+	}
+	return gap, nil
+}
+
+// listClaimedBounds returns, in ascending order, both ends of the ranges above missingHeight that the endpoints and the mirrors
+// claim to retain. If one of them fails, it returns those of the others with the error.
+func (l *Ledger) listClaimedBounds(ctx context.Context, missingHeight uint64, timeout time.Duration) (bounds []uint64, _ error) {
+	addRanges := func(ranges []*proofrelayv1.HeightRange) {
+		ranges = slices.DeleteFunc(ranges, func(heights *proofrelayv1.HeightRange) bool { return heights.GetLastHeight() <= missingHeight })
+		for _, heights := range ranges[:min(maxProbedRanges, len(ranges))] {
+			bounds = append(bounds, max(heights.GetFirstHeight(), missingHeight+1), heights.GetLastHeight())
+		}
+	}
+	all := l.listAllEndpoints()
+	answered := make(endpointSet)
+	for answer := range endpoints.Ask(ctx, all, endpoints.Timing{InitialCount: len(all), Timeout: timeout}, l.listClaimedRanges) {
+		answered[answer.Endpoint] = answer.Err == nil
+		addRanges(answer.Value)
+	}
+	reason := fmt.Sprintf("no endpoint of ledger %s serves height %d", l.ID(), missingHeight)
+	mirrored, err := l.listMirroredRanges(ctx, reason)
+	for _, ranges := range mirrored {
+		var converted []*proofrelayv1.HeightRange
+		for _, heights := range ranges {
+			converted = append(converted, &proofrelayv1.HeightRange{FirstHeight: heights.First, LastHeight: heights.Last})
+		}
+		addRanges(converted)
+	}
+	slices.Sort(bounds)
+	return slices.Compact(bounds), cmp.Or(ctx.Err(), l.requireAllAnswers(answered, reason), err)
+}
+
+// listClaimedRanges returns the heights that endpoint claims to retain. They have no proof.
+func (l *Ledger) listClaimedRanges(ctx context.Context, endpoint *Endpoint) ([]*proofrelayv1.HeightRange, error) {
 	if !endpoint.IsGateway() {
 		status, err := getStatusMethod.callAt(ctx, endpoint, new(proofrelayv1.GetStatusRequest))
 		return status.GetRetainedRanges(), err
@@ -78,159 +135,4 @@ func (l *Ledger) ListClaimedRanges(ctx context.Context, endpoint *Endpoint) ([]*
 		}
 	}
 	return nil, err
-}
-
-// heightSearch sends the requests of one FindGap or FindOldestHeightFrom.
-type heightSearch struct {
-	ledger *Ledger
-	// needsAllAnswers makes the search wait for every endpoint, and fail if one does.
-	needsAllAnswers       bool
-	hasUnverifiableBlocks bool
-	// silent has the endpoints that have timed out, and are not asked again. Attempts may outlive their query, so the
-	// set is replaced and never modified.
-	silent endpointSet
-}
-
-// findNextHeight returns the lowest height from minHeight on that is not missing.
-func (s *heightSearch) findNextHeight(ctx context.Context, minHeight uint64) (uint64, error) {
-	if err := s.probeBlock(ctx, minHeight); !s.isMissing(err) {
-		return minHeight, err
-	}
-	height, err := s.findRangeStart(ctx, minHeight)
-	if err != nil {
-		return 0, err
-	}
-	if err := s.probeBlock(ctx, height); errors.Is(err, lightclient.ErrUntrustedValidators) {
-		// This fails if the network file matches no block.
-		tip, err := s.ledger.GetTip(ctx)
-		if err != nil {
-			return 0, err
-		}
-		height = max(height, tip.Height())
-	}
-	return findGapEnd(ctx, minHeight, height, s.probeBlock, s.isMissing)
-}
-
-// isMissing reports whether the search may pass the block for which probeBlock returned err.
-func (s *heightSearch) isMissing(err error) bool {
-	if errors.Is(err, lightclient.ErrUntrustedValidators) {
-		s.hasUnverifiableBlocks = true
-		return true
-	}
-	return errors.Is(err, ErrHistoryPruned) || (!s.needsAllAnswers && errors.Is(err, ErrArchiveUnavailable))
-}
-
-// probeBlock returns nil if an endpoint proves the block at height.
-func (s *heightSearch) probeBlock(ctx context.Context, height uint64) error {
-	if s.needsAllAnswers {
-		return s.ledger.probeBlock(ctx, height)
-	}
-	var timedOut sync.Map
-	query := newProbeQuery(height)
-	query.responseTimeout = reachabilityTimeout
-	query.maxHedgeDelay = hedgeDelay
-	send := skipEndpoints(s.silent, s.ledger.newPageRequest(query))
-	_, err := s.ledger.downloadPage(ctx, query, func(ctx context.Context, endpoint *Endpoint) ([]*EncodedBlock, error) {
-		start := time.Now()
-		blocks, err := send(ctx, endpoint)
-		if time.Since(start) >= reachabilityTimeout {
-			timedOut.Store(endpoint, true)
-		}
-		return blocks, err
-	})
-	if err != nil {
-		for endpoint := range timedOut.Range {
-			s.addSilent(endpoint.(*Endpoint))
-		}
-	}
-	return err
-}
-
-func (s *heightSearch) addSilent(endpoint *Endpoint) {
-	silent := endpointSet{endpoint: true}
-	maps.Copy(silent, s.silent)
-	s.silent = silent
-}
-
-// findRangeStart returns a height above prunedHeight that is or was just retained. It tries both ends of the ranges that each
-// endpoint claims, because a bisection can miss a range between two gaps, and the first block may be missing.
-func (s *heightSearch) findRangeStart(ctx context.Context, prunedHeight uint64) (uint64, error) {
-	all := s.ledger.listAllEndpoints()
-	timing := endpoints.Timing{InitialCount: len(all), Timeout: reachabilityTimeout}
-	if s.needsAllAnswers {
-		timing.Timeout = 4 * requestTimeout
-	}
-	var starts []uint64
-	answered := make(endpointSet)
-	for answer := range endpoints.Ask(ctx, all, timing, skipEndpoints(s.silent, s.ledger.ListClaimedRanges)) {
-		answered[answer.Endpoint] = answer.Err == nil
-		if connect.CodeOf(answer.Err) == connect.CodeDeadlineExceeded {
-			s.addSilent(answer.Endpoint)
-		}
-		isLater := func(heights *proofrelayv1.HeightRange) bool { return heights.GetLastHeight() > prunedHeight }
-		if index := slices.IndexFunc(answer.Value, isLater); index >= 0 {
-			for _, heights := range answer.Value[index:min(index+maxProbedRanges, len(answer.Value))] {
-				starts = append(starts, max(heights.GetFirstHeight(), prunedHeight+1), max(heights.GetLastHeight(), prunedHeight+1))
-			}
-		}
-	}
-	if s.needsAllAnswers {
-		reason := fmt.Sprintf("no endpoint of ledger %s serves height %d", s.ledger.ID(), prunedHeight)
-		if err := cmp.Or(ctx.Err(), s.ledger.requireAllAnswers(answered, reason)); err != nil {
-			return 0, err
-		}
-	}
-	quorumHeight, err := s.ledger.queryEarliestHeight(ctx, awaitAll, skipEndpoints(s.silent, requestHeightClaim))
-	if err != nil {
-		return 0, err
-	}
-	slices.Sort(starts)
-	for _, height := range slices.Compact(starts) {
-		if height >= quorumHeight {
-			break
-		}
-		if err := s.probeBlock(ctx, height); !s.isMissing(err) {
-			return height, err
-		}
-	}
-	return max(quorumHeight, prunedHeight+1), nil
-}
-
-func newProbeQuery(height uint64) pageQuery {
-	return pageQuery{firstHeight: height, maxBlocks: 1, kinds: []protocol.EventKind{protocol.EventBlockSummary}}
-}
-
-// probeBlock is heightSearch.probeBlock, but waits for every endpoint.
-func (l *Ledger) probeBlock(ctx context.Context, height uint64) error {
-	_, err := l.downloadEncodedBlocks(ctx, newProbeQuery(height))
-	return err
-}
-
-// findGapEnd bisects for a retained block that follows a missing one, above prunedHeight and up to retainedHeight.
-func findGapEnd(
-	ctx context.Context, prunedHeight, retainedHeight uint64,
-	probeBlock func(ctx context.Context, height uint64) error, isMissing func(error) bool,
-) (uint64, error) {
-	for prunedHeight+1 < retainedHeight {
-		height := prunedHeight + (retainedHeight-prunedHeight)/2
-		switch err := probeBlock(ctx, height); {
-		case err == nil:
-			retainedHeight = height
-		case isMissing(err):
-			prunedHeight = height
-		default:
-			return 0, err
-		}
-	}
-	return retainedHeight, nil
-}
-
-// skipEndpoints returns send for a query that does not ask skipped.
-func skipEndpoints[T any](skipped endpointSet, send request[T]) request[T] {
-	return func(ctx context.Context, endpoint *Endpoint) (value T, _ error) {
-		if skipped[endpoint] {
-			return value, endpoints.ErrSkipped
-		}
-		return send(ctx, endpoint)
-	}
 }

@@ -15,7 +15,7 @@ import (
 )
 
 func TestGapExcludesTheBlocksOfASlowOrFailingArchive(t *testing.T) {
-	n := startNetwork(t)
+	n := startVersion3Network(t)
 	n.Kestrel.CommitEmptyBlocks(6)
 	pruneHistory(n.kestrel.validators[1:], 4)
 	n.publishBlocks()
@@ -39,13 +39,14 @@ func TestGapExcludesTheBlocksOfASlowOrFailingArchive(t *testing.T) {
 func TestGapEndsAtTheSetOfTheNetworkFile(t *testing.T) {
 	for name, prunedCount := range map[string]int{"every endpoint has the earlier blocks": 0, "one has them": 3} {
 		t.Run(name, func(t *testing.T) {
-			n := startNetwork(t)
+			n := startVersion3Network(t)
 			n.replaceValidators(4)
 			n.config.Ledgers[0].Validators = n.Kestrel.State().Validators()
 			n.Kestrel.CommitEmptyBlocks(3)
 			pruneHistory(n.kestrel.validators[:prunedCount], 4)
 			n.publishBlocks()
 			n.openClient()
+			injectFault(n.kestrel.validators, refuseArchive)
 
 			gap, err := n.kestrel.sdk.FindGap(n.ctx, 1)
 			require.NoError(t, err)

@@ -20,7 +20,7 @@ import (
 //     receipt therefore shows "not credited" only if the commitment is there at a source height that the
 //     destination had not yet passed. The order of two requests does not show that: an endpoint can serve old state.
 //   - The source deletes the commitment when every packet is settled. While it is there, only a refundable
-//     packet can have been refunded, and for that a quorum with the whole history must show no settlement.
+//     packet can have been refunded, and for that a quorum with the whole history, or a scan of it, must show no settlement.
 //
 // When neither applies, the transfer is in StateUndetermined.
 
@@ -160,8 +160,7 @@ func (b batchStatuses) applySettlement(settled *protocol.BatchSettled, milestone
 
 // addSourceState must run after addCredits, which gives minHeight.
 func (l *Ledger) addSourceState(ctx context.Context, batch batchStatuses, minHeight uint64) error {
-	answered := make(endpointSet)
-	isHistoryComplete, err := l.searchSettlements(ctx, batch, awaitQuorum, answered)
+	isHistoryComplete, err := l.searchSettlements(ctx, batch, awaitQuorum)
 	if err != nil || !slices.ContainsFunc(batch, isUnsettled) || (isHistoryComplete &&
 		!slices.ContainsFunc(batch, isSaved)) {
 		return err
@@ -174,35 +173,41 @@ func (l *Ledger) addSourceState(ctx context.Context, batch batchStatuses, minHei
 		return err
 	}
 	if commitment.Value == nil {
-		return l.resolveDeletedBatch(ctx, batch)
+		return l.resolveDeletedBatch(ctx, batch, commitment.Height)
+	}
+	var scanErr error
+	if !isHistoryComplete && slices.ContainsFunc(batch, func(status *Status) bool { return status.Refundable }) {
+		scanErr = l.scanSettlements(ctx, batch, commitment.Height)
 	}
 	for _, status := range batch {
 		if isSaved(status) && commitment.Height < minHeight {
 			status.setUndetermined(fmt.Errorf("%w: the endpoints of %s are at height %d, but %s has verified height %d",
 				ErrUnavailable, l.ID(), commitment.Height, l.counterparty.ID(), minHeight))
-		} else if status.Refundable && !isHistoryComplete {
-			status.setUndetermined(l.newPrunedSettlementError(status, answered))
+		} else if status.Refundable && scanErr != nil {
+			status.setUndetermined(scanErr)
 			status.isBatchUnsettled = true
 		}
 	}
-	return nil
+	return ctx.Err()
 }
 
-// resolveDeletedBatch determines the outcomes of a batch of which every packet is proven to be settled.
-func (l *Ledger) resolveDeletedBatch(ctx context.Context, batch batchStatuses) error {
-	answered := make(endpointSet)
-	isHistoryComplete, err := l.searchSettlements(ctx, batch, awaitAll, answered)
+// resolveDeletedBatch determines the outcomes of a batch of which every packet is proven to be settled at settledHeight.
+func (l *Ledger) resolveDeletedBatch(ctx context.Context, batch batchStatuses, settledHeight uint64) error {
+	isHistoryComplete, err := l.searchSettlements(ctx, batch, awaitAll)
 	if err != nil {
 		return err
 	}
-	var cause error
+	var cause, scanErr error
+	if !isHistoryComplete && slices.ContainsFunc(batch, isUnsettled) {
+		scanErr = l.scanSettlements(ctx, batch, settledHeight)
+	}
 	if slices.ContainsFunc(batch, isSaved) {
 		searched, err := l.counterparty.searchCredits(ctx, batch, awaitAllProcesses)
 		if cause = err; cause == nil && !isHistoryComplete {
 			cause = l.counterparty.requireAllAnswers(searched, "no endpoint has shown the outcome of the transfer")
 		}
 	}
-	if cause == nil && isHistoryComplete {
+	if cause = cmp.Or(cause, scanErr); cause == nil {
 		cause = fmt.Errorf("%w: no endpoint of %s has shown the block that settled the transfer yet",
 			ErrUnavailable, l.ID())
 	}
@@ -213,15 +218,10 @@ func (l *Ledger) resolveDeletedBatch(ctx context.Context, batch batchStatuses) e
 		case status.Declined:
 			status.setState(StateRefunded)
 		case isSaved(status):
-			status.setUndetermined(cmp.Or(cause, l.newPrunedSettlementError(status, answered)))
+			status.setUndetermined(cause)
 		}
 	}
 	return ctx.Err()
-}
-
-func (l *Ledger) newPrunedSettlementError(status *Status, answered endpointSet) error {
-	return l.newPruningError(answered,
-		fmt.Sprintf("too few endpoints of %s have every block after height %d", l.ID(), status.Included.Height))
 }
 
 // addChannelClosures marks the transfers that follow a refunded packet of their ordered channel.

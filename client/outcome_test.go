@@ -53,7 +53,7 @@ func TestCreditThatArrivesDuringAQueryHasItsBlock(t *testing.T) {
 }
 
 func TestPrunedOutcomeIsNeverSavedOrRefundable(t *testing.T) {
-	n := startNetwork(t)
+	n := startVersion3Network(t)
 	reference := n.commitTransfer(7, setTimeoutHeight(2))
 	n.RelayUntilIdle()
 	archive := n.pruneAllButOneValidator()
@@ -61,36 +61,36 @@ func TestPrunedOutcomeIsNeverSavedOrRefundable(t *testing.T) {
 	injectFault(archive, delayResponses(100*time.Millisecond))
 	require.Equal(t, client.StateAcknowledged, n.getStatus(reference).State, "the slowest validator retains the settlement")
 
-	injectFault(archive, hideBatchEvents)
+	injectFault(archive, hideBlocks(2))
 	n.requireUndetermined(reference, client.ErrHistoryPruned)
 	_, err := n.kestrel.sdk.Wait(n.ctx, reference, client.WaitOptions{})
 	require.ErrorIs(t, err, client.ErrHistoryPruned)
 }
 
 func TestPrunedRefundOfAPartlySettledBatchIsNotSaved(t *testing.T) {
-	n := startNetwork(t)
+	n := startVersion3Network(t)
 	references := n.commitTogether(n.signTransfer(7, setTimeoutHeight(1)), n.signTransfer(8))
 	n.Osprey.CommitEmptyBlocks(1)
 	n.Kestrel.CommitRelays(n.Kestrel.FetchRelay(protocol.RelayKey{Kind: protocol.RelayTimeoutBatch, StreamID: streamID}, 1))
-	injectFault(n.pruneAllButOneValidator(), hideBatchEvents)
+	injectFault(n.pruneAllButOneValidator(), hideBlocks(2))
 
 	n.requireUndetermined(references[0], client.ErrHistoryPruned)
 	require.Equal(t, client.StateSaved, n.getStatus(references[1]).State, "state alone proves it")
 }
 
 func TestWaitOutlastsPruningUntilTheBatchIsSettled(t *testing.T) {
-	n := startNetwork(t)
+	n := startVersion3Network(t)
 	reference := n.commitTransfer(7, setTimeoutHeight(1))
 	n.Osprey.CommitEmptyBlocks(1)
 	n.Kestrel.CommitEmptyBlocks(2)
 	archive := n.pruneAllButOneValidator()
+	injectFault(archive, hideBlocks(2))
 
 	n.requireUndetermined(reference, client.ErrHistoryPruned)
 	require.NoError(t, n.kestrel.sdk.QueryWait(n.ctx, reference), "the refund is still to come")
 
 	n.RelayUntilIdle()
 	n.pruneAllButOneValidator()
-	injectFault(archive, hideBatchEvents)
 	require.ErrorIs(t, n.kestrel.sdk.QueryWait(n.ctx, reference), client.ErrHistoryPruned)
 }
 

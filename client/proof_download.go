@@ -125,9 +125,9 @@ func (l *Ledger) verifyTransferProof(
 		return verifiedTransfer{}, err
 	}
 	proven, err := proof.Verify(lightclient.HeaderVerifiers{
-		Source: func(encoded []byte) (*lightclient.Header, error) { return l.VerifyHeader(ctx, gateway, encoded) },
+		Source: func(encoded []byte) (*lightclient.Header, error) { return l.verifyPastHeader(ctx, gateway, encoded) },
 		Destination: func(encoded []byte) (*lightclient.Header, error) {
-			return l.counterparty.VerifyHeader(ctx, gateway.sibling, encoded)
+			return l.counterparty.verifyPastHeader(ctx, gateway.sibling, encoded)
 		},
 	})
 	if err == nil && proven.Transaction.ID != id {
@@ -216,11 +216,14 @@ type provableBlock struct {
 }
 
 func (l *Ledger) downloadProvableBlock(ctx context.Context, height uint64) (*provableBlock, error) {
-	page, err := l.downloadEventPage(ctx, pageQuery{firstHeight: height, maxBlocks: 1, kinds: protocol.ListEventKinds()})
+	block, err := l.downloadDecodedBlock(ctx, height, protocol.ListEventKinds())
 	if err != nil {
 		return nil, err
 	}
-	block := page.blocks[0]
+	header := block.Header
+	if header.HasVotes() {
+		header = header.TrimSignatures(l.GetValidators(header))
+	}
 	if block.Header.Trailer.Version() == protocol.Version1 {
 		return nil, fmt.Errorf("%w: block %d of %s has protocol version 1", ErrNoProof, height, l.ID())
 	}
@@ -230,7 +233,7 @@ func (l *Ledger) downloadProvableBlock(ctx context.Context, height uint64) (*pro
 	}
 	return &provableBlock{
 		Block:         block,
-		encodedHeader: block.Header.TrimSignatures(l.GetValidators(block.Header)).Encode(),
+		encodedHeader: header.Encode(),
 		eventTree:     protocol.NewMerkleTree(leafHashes),
 	}, nil
 }

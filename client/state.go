@@ -121,11 +121,7 @@ func (l *Ledger) GetSummary(ctx context.Context) (*lightclient.Header, *protocol
 
 // getSummaryAt returns the header and the summary of a height that is known to be finalized.
 func (l *Ledger) getSummaryAt(ctx context.Context, height uint64) (*lightclient.Header, *protocol.BlockSummary, error) {
-	blocks, err := l.downloadFinalizedBlocks(ctx, height, 1, []protocol.EventKind{protocol.EventBlockSummary})
-	if err != nil {
-		return nil, nil, err
-	}
-	block, err := blocks[0].decode()
+	block, err := l.downloadDecodedBlock(ctx, height, []protocol.EventKind{protocol.EventBlockSummary})
 	if err != nil {
 		return nil, nil, err
 	}

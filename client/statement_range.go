@@ -113,7 +113,7 @@ func (s *Statement) skipUnknownRows(ctx context.Context, failure error) (err err
 	if !isPruned || block.ledger != s.ledger || block.height < s.FirstHeight || block.height > s.LastHeight {
 		return failure
 	}
-	isMissing := func(err error) bool { return errors.Is(err, ErrHistoryPruned) }
-	s.FirstHeight, err = findGapEnd(ctx, block.height, s.LastHeight+1, s.ledger.probeBlock, isMissing)
+	gap, err := s.ledger.FindGap(ctx, block.height)
+	s.FirstHeight = min(max(gap.NextHeight, block.height+1), s.LastHeight+1)
 	return err
 }

@@ -88,7 +88,7 @@ func (l *Ledger) downloadFinalizedBlocks(
 	ctx context.Context, firstHeight, maxBlocks uint64, kinds []protocol.EventKind,
 ) (blocks []*EncodedBlock, err error) {
 	query := pageQuery{firstHeight: firstHeight, maxBlocks: int(min(maxBlocks, apilimits.MaxBlocksPerPage)), kinds: kinds}
-	if blocks, err = l.downloadEncodedBlocks(ctx, query); errors.Is(err, ErrUnavailable) {
+	if blocks, err = l.downloadEncodedBlocks(ctx, query); errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrArchiveUnavailable) {
 		// A gateway can prove a balance at a height that it has not indexed yet.
 		query.isFollowing = true
 		blocks, err = l.downloadEncodedBlocks(ctx, query)
@@ -181,14 +181,10 @@ type prunedBatchError struct {
 func (e *prunedBatchError) Unwrap() error { return e.error }
 
 func (l *Ledger) downloadSentEvents(ctx context.Context, height uint64) ([]protocol.Event, error) {
-	blocks, err := l.downloadFinalizedBlocks(ctx, height, 1, sentBatchKinds)
+	block, err := l.downloadDecodedBlock(ctx, height, sentBatchKinds)
 	if IsHistoryMissing(err) {
 		return nil, nil
 	}
-	if err != nil {
-		return nil, err
-	}
-	block, err := blocks[0].decode()
 	if err != nil {
 		return nil, err
 	}

@@ -19,7 +19,7 @@ const lastDepositHeight = 8
 // startPrunedStatementNetwork commits a deposit in each height up to lastDepositHeight, which the validators prune.
 // Gateway i has the blocks from firstHeights[i] on, and has indexed only those without a deposit.
 func startPrunedStatementNetwork(t *testing.T, firstHeights ...uint64) (n *testNetwork, gateways []*mockGateway) {
-	n = startNetwork(t)
+	n = startVersion3Network(t)
 	for range lastDepositHeight {
 		commitDeposit(n.Kestrel)
 	}
@@ -68,7 +68,7 @@ func TestOpenStartIsTheOldestBlockOfAnyGateway(t *testing.T) {
 func TestOpenStartFollowsTheLastGap(t *testing.T) {
 	n, gateways := startPrunedStatementNetwork(t, 1)
 	isMissing := func(block *proofrelayv1.BlockEvents) bool { return block.GetHeight() == 2 || block.GetHeight() == 6 }
-	injectFault(gateways[0].listServers(), func(_ context.Context, response proto.Message) error {
+	injectFault(gateways[0].listServers(), withoutArchive(func(_ context.Context, response proto.Message) error {
 		page, _ := response.(*proofrelayv1.GetBlockEventsResponse)
 		switch index := slices.IndexFunc(page.GetBlocks(), isMissing); {
 		case index == 0:
@@ -77,7 +77,7 @@ func TestOpenStartFollowsTheLastGap(t *testing.T) {
 			page.Blocks = page.GetBlocks()[:index]
 		}
 		return nil
-	})
+	}))
 	n.requireOpenStart(7)
 }
 

@@ -79,7 +79,7 @@ type Status struct {
 	Winner *Status
 
 	// HistoryIncomplete is set in StateUnknown, StatePending or StateUndetermined if the transaction or its
-	// outcome could be in a block that the endpoints have pruned.
+	// outcome could be in a gap from before protocol version 4.
 	HistoryIncomplete bool
 	// Cause says why one of those states is all that is known, or is nil. It matches ErrUnavailable or
 	// ErrHistoryPruned.
@@ -183,6 +183,10 @@ func (s *Status) setState(state State) {
 
 func (s *Status) setUndetermined(cause error) {
 	s.setState(StateUndetermined)
+	s.setCause(cause)
+}
+
+func (s *Status) setCause(cause error) {
 	s.Cause = cause
 	s.HistoryIncomplete = errors.Is(cause, ErrHistoryPruned)
 }

@@ -34,13 +34,20 @@ func (l *Ledger) requestTip(ctx context.Context, endpoint *Endpoint) (latestAnsw
 	return newLatestAnswer[struct{}](ctx, l, endpoint, requestTime, response.GetHeader())
 }
 
-// GetHeader returns the verified header at height, which must be positive. It fails with ErrHistoryPruned if every
-// endpoint has pruned it.
+// GetHeader returns the verified header at height, which must be positive. One from an archive has no votes. If nobody
+// serves it, the errors are those of ReadEvents.
 func (l *Ledger) GetHeader(ctx context.Context, height uint64) (*lightclient.Header, error) {
 	header, err := queryAny(ctx, l, defaultTiming, func(ctx context.Context, endpoint *Endpoint) (*lightclient.Header, error) {
 		return l.requestHeader(ctx, endpoint, height)
 	})
-	return header, l.detectPruning(err, height)
+	if !l.mayBeArchived(err) {
+		return header, err
+	}
+	blocks, err := l.readMissingPage(ctx, pageQuery{firstHeight: height, maxBlocks: 1}, l.detectPruning(err, height))
+	if err != nil {
+		return nil, err
+	}
+	return blocks[0].Header, nil
 }
 
 func (l *Ledger) requestHeader(ctx context.Context, endpoint *Endpoint, height uint64) (*lightclient.Header, error) {
@@ -89,10 +96,21 @@ func (l *Ledger) getNextBlockTiming() endpoints.Timing {
 	}
 }
 
-// GetEarliestHeight returns the lowest height from which a quorum claims to have every block. It has no proof,
-// and rises as the endpoints prune.
+// GetEarliestHeight returns the lowest height from which a quorum claims to have every block. It has no proof, and
+// archives may have earlier blocks.
 func (l *Ledger) GetEarliestHeight(ctx context.Context) (uint64, error) {
 	return l.queryEarliestHeight(ctx, awaitAll, requestHeightClaim)
+}
+
+// GetFirstGaplessHeight returns a height from which the history has no gap. That is 1 on a network that began with
+// protocol version 4. Among earlier blocks it is GetEarliestHeight.
+func (l *Ledger) GetFirstGaplessHeight(ctx context.Context) (uint64, error) {
+	anchor, err := l.getAnchor(ctx, 1)
+	if err != nil || !anchor.IsBeforeAccumulator(1) {
+		return 1, err
+	}
+	height, err := l.GetEarliestHeight(ctx)
+	return min(height, cmp.Or(anchor.Accumulator.FirstHeight, height)), err
 }
 
 func requestHeightClaim(ctx context.Context, endpoint *Endpoint) (heightClaim, error) {

@@ -98,19 +98,25 @@ func (l *Ledger) confirmHeader(
 ) error {
 	l.confirmThroughGateway(ctx, endpoint, cutoff)
 	current, err := l.confirmSigningState(ctx, cutoff)
-	switch {
-	case err != nil:
-	case header.Trailer.Version() == protocol.Version1 && current.ActivationHeight != 0 &&
-		header.Height() >= current.ActivationHeight:
-		err = fmt.Errorf("%w: header %d has protocol version 1, but ledger %s activated version 2 at height %d",
-			lightclient.ErrInvalidHeader, header.Height(), l.ID(), current.ActivationHeight)
-	case !l.tracker.HasHonestSigner(header, current, listSetChanges(ctx, endpoint)):
+	if err == nil {
+		err = checkProtocolVersion(header, current)
+	}
+	if err == nil && !l.tracker.HasHonestSigner(header, current, listSetChanges(ctx, endpoint)) {
 		err = l.confirmBlockHash(ctx, endpoint, header, current.Height)
 	}
 	if err == nil {
 		l.tracker.RecordVerifiedHeight(header.Height())
 	}
 	return err
+}
+
+// checkProtocolVersion refuses a header of version 1 after that version's end, because such a header names no network.
+func checkProtocolVersion(header *lightclient.Header, current trust.Claim) error {
+	if header.Trailer.Version() == protocol.Version1 && current.ActivationHeight != 0 && header.Height() >= current.ActivationHeight {
+		return fmt.Errorf("%w: header %d has protocol version 1, but the ledger activated version 2 at height %d",
+			lightclient.ErrInvalidHeader, header.Height(), current.ActivationHeight)
+	}
+	return nil
 }
 
 // downloadHeader returns an unverified header. Height 0 selects the latest.

@@ -26,15 +26,15 @@ func TestForgedHeaderIsRefusedEvenFromEveryValidator(t *testing.T) {
 	n.Kestrel.CommitEmptyBlocks(2)
 	n.publishBlocks()
 	for expectedError, edit := range map[string]func(*ledgertest.HeaderTemplate){
-		"more than two thirds": func(template *ledgertest.HeaderTemplate) { template.SignerCount = 2 },
-		"chain_id is":          func(template *ledgertest.HeaderTemplate) { template.LedgerID = "osprey" },
-		"height 2, expected 1": func(template *ledgertest.HeaderTemplate) { template.Height = 2 },
-		"does not follow":      func(template *ledgertest.HeaderTemplate) { template.Validators = n.Kestrel.DeriveValidators(1, 4) },
+		"more than two thirds":   func(template *ledgertest.HeaderTemplate) { template.SignerCount = 2 },
+		"chain_id is":            func(template *ledgertest.HeaderTemplate) { template.LedgerID = "osprey" },
+		"height 2, expected 1":   func(template *ledgertest.HeaderTemplate) { template.Height = 2 },
+		"no endpoint or archive": func(template *ledgertest.HeaderTemplate) { template.Validators = n.Kestrel.DeriveValidators(1, 4) },
 	} {
 		template := n.Kestrel.GetHeaderTemplate(1)
 		edit(&template)
 		forged := n.Kestrel.SignHeader(template).Encode()
-		injectFault(n.kestrel.validators, editResponses(func(response *proofrelayv1.GetHeaderResponse) { response.Header = forged }))
+		injectFault(n.kestrel.validators, withoutArchive(editResponses(func(response *proofrelayv1.GetHeaderResponse) { response.Header = forged })))
 		_, err := n.kestrel.sdk.GetHeader(n.ctx, 1)
 		require.ErrorContains(t, err, expectedError)
 	}
@@ -126,8 +126,7 @@ func TestNetworkFileMayPinALaterSet(t *testing.T) {
 	n.openClient()
 
 	requireGenuineHeader(n, 6)
-	_, err := n.kestrel.sdk.GetHeader(n.ctx, 1)
-	require.ErrorIs(t, err, lightclient.ErrUntrustedValidators)
+	requireGenuineHeader(n, 1)
 }
 
 func TestWrongNetworkFileEndsEveryWait(t *testing.T) {
@@ -216,13 +215,13 @@ func TestOmittedSetChangesDoNotEndAStream(t *testing.T) {
 }
 
 func TestOneArchiveSufficesWhileAThirdOfTheSignersIsCurrent(t *testing.T) {
-	n := startNetwork(t)
+	n := startVersion3Network(t)
 	reference := n.commitTransfer(7)
 	pruneHistory(n.kestrel.validators[1:], 1)
 	n.replaceValidators(2)
 	n.publishBlocks()
 	// Without the later headers, only its signers can confirm the block.
-	injectFault(n.kestrel.validators[:1], replaceResponses(new(proofrelayv1.GetBlockEventsResponse)))
+	injectFault(n.kestrel.validators[:1], withoutArchive(replaceResponses(new(proofrelayv1.GetBlockEventsResponse))))
 	status, err := n.kestrel.sdk.GetInclusion(n.ctx, reference)
 	require.NoError(t, err)
 	require.Equal(t, client.StateSaved, status.State)

@@ -49,8 +49,8 @@ func TestWaitEndsIfOnlyGatewaysRetainTheWindow(t *testing.T) {
 	defer sdk.Close()
 
 	status, err := sdk.Ledgers()[0].Wait(n.ctx, reference, client.WaitOptions{})
-	require.ErrorIs(t, err, client.ErrHistoryPruned)
-	require.True(t, status.HistoryIncomplete)
+	require.NoError(t, err)
+	require.Equal(t, client.StateNotIncluded, status.State)
 }
 
 func TestWaitForAnIDOfTheOtherLedgerEnds(t *testing.T) {

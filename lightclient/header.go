@@ -2,6 +2,7 @@ package lightclient
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"math/bits"
@@ -25,6 +26,9 @@ type Header struct {
 	TrailerPath []protocol.Hash
 	// NextValidators signs the next height. It is nil if the set does not change.
 	NextValidators protocol.ValidatorSet
+	// SuccessorTime is not encoded. The reader of a header without votes may set it to the Time of the next header,
+	// which is the median time of those votes.
+	SuccessorTime time.Time
 }
 
 // FinalizedBlock holds the parts of a block from which its Header is built.
@@ -93,7 +97,7 @@ func (h *Header) CommitTime() time.Time {
 		}
 	}
 	if len(timestamps) == 0 {
-		return h.Time()
+		return cmp.Or(h.SuccessorTime, h.Time())
 	}
 	slices.SortFunc(timestamps, time.Time.Compare)
 	return timestamps[len(timestamps)/2]

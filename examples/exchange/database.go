@@ -13,7 +13,7 @@ import (
 
 // A table's name includes the version of its format.
 const (
-	// cursors has the keys depositCursorKey, startCursorKey and creationCursorKey.
+	// cursors has the keys depositCursorKey and startCursorKey.
 	cursors store.Table[client.Cursor] = "v1/cursors"
 	// credits holds the sum of the deposits for each "DENOM MEMO". The memo names the customer.
 	credits store.Table[protocol.Amount] = "v1/credits"
@@ -21,10 +21,8 @@ const (
 	deposits          store.Table[*deposit]    = "v1/deposits"
 	openWithdrawals   store.Table[*withdrawal] = "v1/open_withdrawals"
 	closedWithdrawals store.Table[*withdrawal] = "v1/closed_withdrawals"
-	// gaps maps the first height of each range of pruned blocks after the start to its last height.
+	// gaps maps the first height of each range of skipped blocks after the start to its last height.
 	gaps store.Table[uint64] = "v1/gaps"
-	// pendingRanges is like gaps, for unread blocks below the deposit cursor that an endpoint may still retain.
-	pendingRanges store.Table[uint64] = "v1/pending_ranges"
 
 	// versions has only versionKey. Releases 0.1.0 and 0.2.0 wrote no version, and release 0.3.0 wrote 2.
 	versions store.Table[int] = "versions"
@@ -34,10 +32,8 @@ const (
 	databaseVersion   = 3
 
 	depositCursorKey = "deposits"
-	// startCursorKey is set if the database began on a network that had already pruned its first blocks.
+	// startCursorKey is set if the database began above height 1.
 	startCursorKey = "start"
-	// creationCursorKey holds the first block that was not yet finalized when the database began.
-	creationCursorKey = "creation"
 )
 
 // passwordPattern matches a password before the host of a URL, even one with unescaped delimiters, and in a parameter.
@@ -65,7 +61,7 @@ func openDatabase(location string, isReadOnly bool) (database, error) {
 
 // report has withdrawals of type W.
 type report[W any] struct {
-	// Start is set if deposits before it were never seen. Neither were those in Gaps. Those in Pending are still searched.
+	// Start is set if deposits before it were never seen. Neither were those in Gaps. Pending has what release 0.3.0 left unread.
 	Start   client.Cursor              `json:"start,omitzero"`
 	Gaps    map[string]uint64          `json:"gaps,omitempty"`
 	Pending map[string]uint64          `json:"pending_ranges,omitempty"`

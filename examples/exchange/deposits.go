@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"iter"
 	"log/slog"
+	"math"
+	"strconv"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -21,150 +23,73 @@ const idleCursorInterval = time.Second
 
 const outageRetryInterval = time.Second
 
-// pageTimeout bounds the wait of the deposit cursor for each block that is older than the database. It exceeds the 5 s for
-// which the SDK may look up the source of a deposit.
-const pageTimeout = 8 * time.Second
-
-var (
-	errStartedElsewhere = errors.New("another process has started the database at a lower height")
-	errPageTimeout      = fmt.Errorf("%w: no page within %s", client.ErrUnavailable, pageTimeout)
-)
-
-// creditDeposits returns when ctx ends, or with client.ErrHistoryPruned if the process was stopped for
-// longer than the validators retain blocks.
-func creditDeposits(ctx context.Context, db store.Store, ledger *client.Ledger, address protocol.Address) error {
+// creditDeposits reads every block from the stored cursor on, and waits for one that no archive serves. It skips only the
+// blocks below firstHeight. It returns when ctx ends, or with client.ErrHistoryPruned at a gap from before protocol version 4.
+func creditDeposits(ctx context.Context, db store.Store, ledger *client.Ledger, address protocol.Address, firstHeight uint64) error {
+	if err := db.Update(migrateCreationCursor); err != nil {
+		return err
+	}
+	if err := retryOutages(ctx, func() error { return skipBlocksBelow(ctx, db, ledger, firstHeight) }); err != nil {
+		return err
+	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return advanceDepositCursor(ctx, db, ledger, address) })
 	group.Go(func() error { return creditPendingRanges(ctx, db, ledger, address) })
-	group.Go(func() error { return creditReadableRanges(ctx, db, ledger, address) })
+	group.Go(func() error {
+		return retryOutages(ctx, func() error { return followDeposits(ctx, db, ledger, address) })
+	})
 	return group.Wait()
 }
 
-// advanceDepositCursor does not wait for a slow or failing endpoint among the blocks that are older than the database, since
-// newer ones would be pruned meanwhile. It leaves the blocks that it passes to creditPendingRanges.
-func advanceDepositCursor(ctx context.Context, db store.Store, ledger *client.Ledger, address protocol.Address) error {
-	for {
-		var positions map[string]client.Cursor
-		err := db.View(func(tx store.Transaction) (err error) {
-			positions, err = cursors.Scan(tx, "")
-			return err
-		})
-		if err != nil {
-			return err
-		}
-		cursor, creationHeight := positions[depositCursorKey], positions[creationCursorKey].Height
-		switch {
-		case cursor == (client.Cursor{}):
-			err = startDeposits(ctx, db, ledger, address)
-		case positions[startCursorKey].Height < cursor.Height && cursor.Height < creationHeight:
-			err = creditEarlierDeposits(ctx, db, ledger, address, cursor, creationHeight)
-		default:
-			return followDeposits(ctx, db, ledger, address, cursor)
-		}
-		if errors.Is(err, client.ErrUnavailable) {
-			slog.Warn("waiting for the ledger", "error", err)
-			time.Sleep(outageRetryInterval)
-		} else if err != nil {
-			return err
-		}
-		time.Sleep(roundInterval)
+// skipBlocksBelow moves a lower deposit cursor to firstHeight, and records the skipped blocks for the report.
+func skipBlocksBelow(ctx context.Context, db store.Store, ledger *client.Ledger, firstHeight uint64) error {
+	if cursor, err := cursors.Read(db, depositCursorKey); err != nil || firstHeight <= max(cursor.Height, 1) {
+		return err
 	}
-}
-
-// startDeposits starts a new database at the oldest retained block or, if that cannot be found or read, at the tip.
-func startDeposits(ctx context.Context, db store.Store, ledger *client.Ledger, address protocol.Address) error {
 	tip, err := ledger.GetTip(ctx)
 	if err != nil {
 		return err
 	}
-	creation := client.Cursor{Height: tip.Height() + 1}
-	if err := db.Update(func(tx store.Transaction) error { return cursors.Put(tx, creationCursorKey, creation) }); err != nil {
-		return err
+	if firstHeight > tip.Height()+1 {
+		return fmt.Errorf("-first-deposit-height is %d, but ledger %s is at height %d", firstHeight, ledger.ID(), tip.Height())
 	}
-	height, err := ledger.FindOldestHeightFrom(ctx, 1)
-	if err == nil {
-		err = storeUntilGap(db, 0, readWithTimeout(ctx, ledger, address, ledger.NewCursor(height), tip.Height()))
-	}
-	if err != nil && !errors.Is(err, client.ErrUnavailable) {
-		return err
-	}
-	if cursor, err := cursors.Read(db, depositCursorKey); err != nil || cursor != (client.Cursor{}) {
-		return err
-	}
-	return storeUntilGap(db, 0, ledger.ReadDeposits(ctx, address, ledger.NewCursor(tip.Height()), tip.Height()))
-}
-
-// creditEarlierDeposits continues with the blocks that are older than the database. Only among those does it pass a gap.
-// If the next block cannot be found or read, all of them become a pending range.
-func creditEarlierDeposits(
-	ctx context.Context, db store.Store, ledger *client.Ledger, address protocol.Address, cursor client.Cursor, creationHeight uint64,
-) error {
-	nextHeight, err := ledger.FindOldestHeightFrom(ctx, cursor.Height)
-	if err == nil && nextHeight == cursor.Height {
-		err = storeUntilGap(db, cursor.Height, readWithTimeout(ctx, ledger, address, bindCursor(ledger, cursor), creationHeight-1))
-	}
-	if err != nil && !errors.Is(err, client.ErrUnavailable) {
-		return err
-	}
-	if err != nil || nextHeight == cursor.Height {
-		// The update has no effect if a page has moved the stored cursor.
-		nextHeight = creationHeight
-	}
-	nextHeight = min(nextHeight, creationHeight)
 	return db.Update(func(tx store.Transaction) error {
-		if stored, err := cursors.Get(tx, depositCursorKey); err != nil || stored != cursor {
+		cursor, err := cursors.Get(tx, depositCursorKey)
+		switch {
+		case err != nil || firstHeight <= cursor.Height:
 			return err
+		case cursor == (client.Cursor{}):
+			err = cursors.Put(tx, startCursorKey, client.Cursor{Height: firstHeight})
+		default:
+			err = putRange(tx, gaps, cursor.Height, firstHeight-1)
 		}
-		return errors.Join(
-			putRange(tx, pendingRanges, heightRange{cursor.Height, nextHeight - 1}),
-			cursors.Put(tx, depositCursorKey, client.Cursor{Height: nextHeight}),
-		)
+		return errors.Join(err, cursors.Put(tx, depositCursorKey, client.Cursor{Height: firstHeight}))
 	})
 }
 
-// readWithTimeout is Ledger.ReadDeposits, but ends with errPageTimeout if a page takes longer than pageTimeout.
-func readWithTimeout(
-	ctx context.Context, ledger *client.Ledger, address protocol.Address, cursor client.Cursor, lastHeight uint64,
-) iter.Seq2[client.DepositPage, error] {
-	return func(yield func(client.DepositPage, error) bool) {
-		ctx, cancel := context.WithCancelCause(ctx)
-		defer cancel(nil)
-		timer := time.AfterFunc(pageTimeout, func() { cancel(errPageTimeout) })
-		defer timer.Stop()
-		for page, err := range ledger.ReadDeposits(ctx, address, cursor, lastHeight) {
-			timer.Stop()
-			if err != nil && errors.Is(context.Cause(ctx), errPageTimeout) {
-				err = errPageTimeout
-			}
-			if !yield(page, err) {
-				return
-			}
-			timer.Reset(pageTimeout)
-		}
+// putRange stores the heights from firstHeight to lastHeight, unless there are none.
+func putRange(tx store.Transaction, table store.Table[uint64], firstHeight, lastHeight uint64) error {
+	if firstHeight > lastHeight {
+		return nil
 	}
+	return table.Put(tx, strconv.FormatUint(firstHeight, 10), lastHeight)
 }
 
-// storeUntilGap is storePages, for which a pruned block or another process's start is no error.
-func storeUntilGap(db store.Store, cursorHeight uint64, pages iter.Seq2[client.DepositPage, error]) error {
-	if err := storePages(db, cursorHeight, pages); !errors.Is(err, client.ErrHistoryPruned) && !errors.Is(err, errStartedElsewhere) {
-		return err
-	}
-	return nil
-}
-
-func followDeposits(ctx context.Context, db store.Store, ledger *client.Ledger, address protocol.Address, cursor client.Cursor) error {
-	// A follower waits silently for an endpoint that may be the only one with its next block.
-	err := retryOutages(ctx, func() error {
-		tip, err := ledger.GetTip(ctx)
-		if err != nil || cursor.Height > tip.Height() {
-			return err
-		}
-		return probeBlock(ctx, ledger, cursor.Height)
-	})
+// followDeposits uses ReadDeposits, because FollowDeposits would wait through an outage without saying so.
+func followDeposits(ctx context.Context, db store.Store, ledger *client.Ledger, address protocol.Address) error {
+	cursor, err := cursors.Read(db, depositCursorKey)
 	if err != nil {
 		return err
 	}
-	return storePages(db, cursor.Height, ledger.FollowDeposits(ctx, address, bindCursor(ledger, cursor)))
+	err = storePages(db, cursor.Height, ledger.ReadDeposits(ctx, address, bindCursor(ledger, cursor), math.MaxUint64))
+	if !errors.Is(err, client.ErrHistoryPruned) {
+		return err
+	}
+	if cursor, readErr := cursors.Read(db, depositCursorKey); readErr == nil {
+		if gap, gapErr := ledger.FindGap(ctx, cursor.Height); gapErr == nil {
+			return fmt.Errorf("%w; to give up the deposits of those blocks, pass -first-deposit-height %d", err, gap.NextHeight)
+		}
+	}
+	return err
 }
 
 // bindCursor gives a stored cursor the Origin of ledger, to which the database is bound.
@@ -183,14 +108,6 @@ func retryOutages(ctx context.Context, query func() error) error {
 		slog.Warn("waiting for the ledger", "error", err)
 	}
 	return ctx.Err()
-}
-
-// probeBlock returns nil if any endpoint serves the block at height.
-func probeBlock(ctx context.Context, ledger *client.Ledger, height uint64) (err error) {
-	for _, err = range ledger.ReadEvents(ctx, height, height, protocol.EventBlockSummary) {
-		break
-	}
-	return err
 }
 
 // storePages takes the pages that follow a stored cursor at cursorHeight, which is 0 for a new database.
@@ -242,18 +159,6 @@ func storePage(tx store.Transaction, minHeight uint64, page client.DepositPage) 
 	}
 	if cursor.Height < minHeight {
 		return fmt.Errorf("%w: its deposit cursor has height %d, expected at least %d", store.ErrRolledBack, cursor.Height, minHeight)
-	}
-	if minHeight == 0 && cursor != (client.Cursor{}) && cursor.Height < page.Height {
-		return errStartedElsewhere
-	}
-	if cursor == (client.Cursor{}) && page.Height > 1 {
-		err := errors.Join(
-			putRange(tx, pendingRanges, heightRange{1, page.Height - 1}),
-			cursors.Put(tx, startCursorKey, client.Cursor{Height: page.Height}),
-		)
-		if err != nil {
-			return err
-		}
 	}
 	if err := addCredits(tx, page); err != nil {
 		return err

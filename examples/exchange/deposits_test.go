@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"net/http"
 	"net/http/httptest"
@@ -11,6 +12,7 @@ import (
 	"net/url"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -39,6 +41,7 @@ func startProxyWithRanges(t *testing.T, validator *client.Endpoint, ranges ...*p
 	proxy.ErrorHandler = func(writer http.ResponseWriter, _ *http.Request, _ error) { writer.WriteHeader(http.StatusBadGateway) }
 	routes := http.NewServeMux()
 	routes.Handle("/", proxy)
+	routes.Handle("/archive/segments/", http.NotFoundHandler())
 	const eventsPath = proofrelayv1connect.LedgerServiceGetBlockEventsProcedure
 	routes.Handle(eventsPath, connect.NewUnaryHandler(eventsPath,
 		func(ctx context.Context, request *connect.Request[proofrelayv1.GetBlockEventsRequest]) (*connect.Response[proofrelayv1.GetBlockEventsResponse], error) {
@@ -66,77 +69,112 @@ func startProxyWithRanges(t *testing.T, validator *client.Endpoint, ranges ...*p
 	return server.URL
 }
 
-func (c *crashTest) connectToPrunedKestrel(firstHeight uint64, earlierRanges ...*proofrelayv1.HeightRange) *client.Ledger {
-	ranges := append(slices.Clip(earlierRanges), &proofrelayv1.HeightRange{FirstHeight: firstHeight, LastHeight: math.MaxUint64})
+// connectToPrunedKestrel returns a ledger whose endpoints lack the blocks below firstHeight.
+func (c *crashTest) connectToPrunedKestrel(firstHeight uint64, mirrors ...string) *client.Ledger {
 	network, err := client.LoadNetwork(c.NetworkPath())
 	require.NoError(c.t, err)
-	network.Gateways = nil
+	network.Gateways, network.Ledgers[0].Archives = nil, mirrors
 	for index, validator := range c.Kestrel.ValidatorEndpoints() {
-		network.Ledgers[0].Endpoints[index] = startProxyWithRanges(c.t, validator, ranges...)
+		network.Ledgers[0].Endpoints[index] = startPrunedProxy(c.t, validator, firstHeight)
 	}
 	sdk, err := client.New(network, client.WithHTTPClient(http.DefaultClient))
 	require.NoError(c.t, err)
 	return sdk.Ledgers()[0]
 }
 
-func TestOnlyANewDatabaseSkipsPrunedBlocks(t *testing.T) {
-	c := startCrashTest(t, filepath.Join(t.TempDir(), "exchange.db"))
-	firstHeight := c.waitForBlocks(c.Kestrel, time.Second)
-	c.addDeposits(c.Kestrel)
-	pruned := c.connectToPrunedKestrel(firstHeight)
-	db, err := openDatabase(c.databasePath, false)
-	require.NoError(t, err)
-	defer db.Close()
-
+// creditUntil runs creditDeposits until the report of db passes check.
+func (c *crashTest) creditUntil(db store.Store, ledger *client.Ledger, firstHeight uint64, check func(*assert.CollectT, report[*withdrawal])) {
 	ctx, cancel := context.WithCancel(c.ctx)
 	defer cancel()
 	results := make(chan error, 1)
-	go func() { results <- creditDeposits(ctx, db, pruned, c.hotWallet) }()
-	require.EventuallyWithT(t, func(t *assert.CollectT) {
+	go func() { results <- creditDeposits(ctx, db, ledger, c.hotWallet, firstHeight) }()
+	require.EventuallyWithT(c.t, func(t *assert.CollectT) {
 		contents, err := buildReport[*withdrawal](db)
 		require.NoError(t, err)
-		require.Equal(t, c.expectedCredits, contents.Credits)
-		require.Equal(t, client.Cursor{Height: firstHeight}, contents.Start)
+		check(t, contents)
 	}, time.Minute, 100*time.Millisecond)
 	cancel()
-	require.ErrorIs(t, <-results, context.Canceled)
-
-	require.NoError(t, db.Update(func(tx store.Transaction) error { return cursors.Put(tx, depositCursorKey, client.Cursor{Height: 2}) }))
-	require.ErrorIs(t, creditDeposits(c.ctx, db, pruned, c.hotWallet), client.ErrHistoryPruned)
+	require.ErrorIs(c.t, <-results, context.Canceled)
 }
 
-func TestNewDatabaseReadsEveryRangeOfAHistoryWithGaps(t *testing.T) {
+func TestNewDatabaseWaitsForAMirrorAndSkipsNoBlock(t *testing.T) {
 	c := startPayerTest(t)
-	middle := &proofrelayv1.HeightRange{FirstHeight: c.waitForBlocks(c.Kestrel, time.Second) + 1}
-	c.waitForBlocks(c.Kestrel, 0)
 	c.addDeposits(c.Kestrel)
-	middle.LastHeight = c.waitForDeposits()
-	tip, err := c.Kestrel.WaitForBlock(c.ctx, middle.GetLastHeight()+5)
+	firstHeight := c.waitForDeposits() + 1
+	target, err := url.Parse(c.Kestrel.ValidatorEndpoints()[0].URL)
 	require.NoError(t, err)
-	c.addDeposits(c.Kestrel)
-	lastDepositHeight := c.waitForDeposits()
-	ledger := c.connectToPrunedKestrel(tip.Height(), &proofrelayv1.HeightRange{FirstHeight: 1, LastHeight: 2}, middle)
-	db := c.createDatabase(nil).db
-
-	ctx, cancel := context.WithCancel(c.ctx)
-	defer cancel()
-	results := make(chan error, 1)
-	go func() { results <- creditDeposits(ctx, db, ledger, c.hotWallet) }()
-	require.EventuallyWithT(t, func(t *assert.CollectT) {
-		contents, err := buildReport[*withdrawal](db)
-		require.NoError(t, err)
-		require.Equal(t, c.expectedCredits, contents.Credits)
-		require.Equal(t, map[string]uint64{"3": middle.GetFirstHeight() - 1, fmt.Sprint(middle.GetLastHeight() + 1): tip.Height() - 1}, contents.Gaps)
-		require.Greater(t, contents.Cursor.Height, lastDepositHeight)
-	}, time.Minute, 100*time.Millisecond)
-	cancel()
-	require.ErrorIs(t, <-results, context.Canceled)
-
-	// A gap with a block that is newer than the database is never skipped.
-	require.NoError(t, db.Update(func(tx store.Transaction) error {
-		return cursors.PutAll(tx, map[string]client.Cursor{depositCursorKey: {Height: 3}, creationCursorKey: {Height: middle.GetFirstHeight() - 1}})
+	var refusalCount atomic.Int64
+	var isRestored atomic.Bool
+	mirror := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if isRestored.Load() {
+			httputil.NewSingleHostReverseProxy(target).ServeHTTP(writer, request)
+			return
+		}
+		refusalCount.Add(1)
+		http.NotFound(writer, request)
 	}))
-	require.ErrorIs(t, creditDeposits(c.ctx, db, ledger, c.hotWallet), client.ErrHistoryPruned)
+	defer mirror.Close()
+	ledger, db := c.connectToPrunedKestrel(firstHeight, mirror.URL+"/archive"), c.createDatabase(nil).db
+
+	c.creditUntil(db, ledger, 1, func(t *assert.CollectT, _ report[*withdrawal]) { require.Greater(t, refusalCount.Load(), int64(6)) })
+	cursor, err := cursors.Read(db, depositCursorKey)
+	require.NoError(t, err)
+	require.Zero(t, cursor)
+
+	isRestored.Store(true)
+	c.creditUntil(db, ledger, 1, func(t *assert.CollectT, contents report[*withdrawal]) {
+		require.Equal(t, c.expectedCredits, contents.Credits)
+		require.Zero(t, contents.Start)
+	})
+}
+
+func TestOnlyAGivenHeightSkipsBlocks(t *testing.T) {
+	c := startPayerTest(t)
+	firstHeight := c.waitForBlocks(c.Kestrel, time.Second)
+	c.addDeposits(c.Kestrel)
+	ledger := c.connectToPrunedKestrel(firstHeight)
+	c.creditUntil(c.createDatabase(nil).db, ledger, firstHeight, func(t *assert.CollectT, contents report[*withdrawal]) {
+		require.Equal(t, c.expectedCredits, contents.Credits)
+		require.Equal(t, client.Cursor{Height: firstHeight}, contents.Start)
+	})
+
+	db := c.createDatabase(nil).db
+	require.NoError(t, db.Update(func(tx store.Transaction) error { return cursors.Put(tx, depositCursorKey, client.Cursor{Height: 2}) }))
+	require.ErrorContains(t, creditDeposits(c.ctx, db, ledger, c.hotWallet, 1<<40), "is at height")
+	c.creditUntil(db, ledger, firstHeight, func(t *assert.CollectT, contents report[*withdrawal]) {
+		require.Equal(t, c.expectedCredits, contents.Credits)
+		require.Equal(t, map[string]uint64{"2": firstHeight - 1}, contents.Gaps)
+	})
+}
+
+// The database has credited only the second group of deposits, without their IDs, as release 0.3.0 did.
+func TestUnreadRangesOfRelease030AreCreditedOnce(t *testing.T) {
+	c := startPayerTest(t)
+	var heights []uint64
+	var earlierCredits, laterCredits map[string]protocol.Amount
+	for index := range 3 {
+		c.addDeposits(c.Kestrel)
+		heights = append(heights, c.waitForDeposits())
+		if index == 0 {
+			earlierCredits = maps.Clone(c.expectedCredits)
+		} else if index == 1 {
+			laterCredits = maps.Clone(c.expectedCredits)
+		}
+	}
+	db := c.createDatabase(nil).db
+	for account, amount := range earlierCredits {
+		laterCredits[account], _ = laterCredits[account].Sub(amount)
+	}
+	require.NoError(t, db.Update(func(tx store.Transaction) error {
+		return errors.Join(credits.PutAll(tx, laterCredits), putRange(tx, pendingRanges, 1, heights[0]), cursors.PutAll(tx, map[string]client.Cursor{
+			startCursorKey: {Height: heights[0] + 1}, depositCursorKey: {Height: heights[1] + 1}, creationCursorKey: {Height: heights[2] + 1},
+		}))
+	}))
+	c.creditUntil(db, c.Kestrel, 1, func(t *assert.CollectT, contents report[*withdrawal]) {
+		require.Empty(t, contents.Pending)
+		require.Zero(t, contents.Start)
+		require.Equal(t, c.expectedCredits, contents.Credits)
+	})
 }
 
 func TestProcessesBehindAConnectionPoolCreditEachDepositOnce(t *testing.T) {
@@ -196,18 +234,4 @@ func TestCursorOfAnOlderCopyDoesNotSkipDeposits(t *testing.T) {
 			require.Equal(t, copyCursor, cursor)
 		}
 	}
-}
-
-func TestLaterStartOfASecondProcessSkipsNoBlocks(t *testing.T) {
-	db, err := openDatabase(filepath.Join(t.TempDir(), "exchange.db"), false)
-	require.NoError(t, err)
-	defer db.Close()
-	for _, startHeight := range []uint64{3, 20} {
-		require.NoError(t, storeUntilGap(db, 0, func(yield func(client.DepositPage, error) bool) {
-			yield(client.DepositPage{Height: startHeight, Cursor: client.Cursor{Height: startHeight + 1}}, nil)
-		}))
-	}
-	cursor, err := cursors.Read(db, depositCursorKey)
-	require.NoError(t, err)
-	require.Equal(t, client.Cursor{Height: 4}, cursor)
 }

@@ -30,6 +30,7 @@ import (
 type options struct {
 	networkPath, ledgerID, keyPath, databasePath string
 	payer                                        payout.Options
+	firstDepositHeight                           uint64
 	printsReport                                 bool
 }
 
@@ -44,6 +45,7 @@ func main() {
 	flag.DurationVar(&o.payer.Window.Timeout, "timeout", client.DefaultTimeout, "when an uncredited withdrawal becomes refundable")
 	flag.Uint64Var(&o.payer.FirstHeight, "first-withdrawal-height", 1,
 		"on an upgraded network, a `height` below which no earlier release paid a withdrawal that the database lacks")
+	flag.Uint64Var(&o.firstDepositHeight, "first-deposit-height", 1, "a `height` below which no further deposit is credited")
 	flag.BoolVar(&o.printsReport, "report", false, "print the database as JSON and exit")
 	flag.Parse()
 
@@ -92,7 +94,7 @@ func runExchange(ctx context.Context, o options) error {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return creditDeposits(ctx, db, ledger, key.Address()) })
+	group.Go(func() error { return creditDeposits(ctx, db, ledger, key.Address(), o.firstDepositHeight) })
 	arrivals := make(chan struct{}, 1)
 	group.Go(func() error { return acceptRequests(ctx, db, os.Stdin, arrivals) })
 	group.Go(func() error { return payWithdrawals(ctx, db, payer, arrivals) })

@@ -101,7 +101,7 @@ func TestDatabaseIsUnchangedBeforeVersion4(t *testing.T) {
 	require.Equal(t, original, current)
 }
 
-func TestNewDatabaseStartsAtTheOldestBlockOfAnyEndpoint(t *testing.T) { requireStartAtOldestBlock(t) }
+func TestNewDatabaseReadsTheBlocksOfAnyEndpoint(t *testing.T) { requireStartAtOldestBlock(t) }
 
 func TestNewDatabaseDoesNotWaitForAStoppedValidator(t *testing.T) {
 	stopped := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
@@ -129,7 +129,7 @@ func requireStartAtOldestBlock(t *testing.T, otherEndpoints ...string) {
 	ctx, cancel := context.WithCancel(c.ctx)
 	defer cancel()
 	results := make(chan error, 1)
-	go func() { results <- creditDeposits(ctx, db, sdk.Ledgers()[0], c.hotWallet) }()
+	go func() { results <- creditDeposits(ctx, db, sdk.Ledgers()[0], c.hotWallet, oldestHeight) }()
 	require.EventuallyWithT(t, func(t *assert.CollectT) {
 		contents, err := buildReport[*withdrawal](db)
 		require.NoError(t, err)

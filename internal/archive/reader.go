@@ -215,7 +215,7 @@ func (r *Reader) readBlock(ctx context.Context, query query, segment *segmentRea
 	if err != nil {
 		return nil, err
 	}
-	if err := r.verifyHash(ctx, query.anchor, header); err != nil {
+	if err := r.verifyHash(ctx, query.anchor, header, r.options.TrustCommit); err != nil {
 		return nil, err
 	}
 	needsVotes := query.series == layout.Commits || query.anchor.IsBeforeAccumulator(height)

@@ -79,14 +79,14 @@ func readGroup(ctx context.Context, source *timedSource, name string, offset int
 	return group, nil
 }
 
-// errWrongBlock reports a block that contradicts a verified hash.
-var errWrongBlock = errors.New("the ledger finalized another block")
+// ErrWrongBlock reports a block that contradicts a verified hash.
+var ErrWrongBlock = errors.New("the ledger finalized another block")
 
-// verifyLeaf returns the groups above leaf, or errWrongBlock if the tree has another one at leafIndex.
+// verifyLeaf returns the groups above leaf, or ErrWrongBlock if the tree has another one at leafIndex.
 func (r *Reader) verifyLeaf(ctx context.Context, tree hashTree, leafIndex uint64, leaf protocol.BlockLeaf) ([][]protocol.Hash, error) {
 	groups, err := r.readGroups(ctx, tree, leafIndex)
 	if err == nil && groups[0][leafIndex%uint64(len(groups[0]))] != leaf.Hash() {
-		err = fmt.Errorf("%w at height %d than %s", errWrongBlock, leaf.Height, leaf.BlockHash)
+		err = fmt.Errorf("%w at height %d than %s", ErrWrongBlock, leaf.Height, leaf.BlockHash)
 	}
 	return groups, err
 }
@@ -158,15 +158,27 @@ func (r *Reader) ProveBlock(ctx context.Context, anchor *Anchor, leaf protocol.B
 	})
 }
 
+// VerifyHash checks that the ledger finalized header, which has passed VerifyContent and is not above the anchor. It ignores
+// the votes and ReaderOptions.TrustCommit.
+func (r *Reader) VerifyHash(ctx context.Context, anchor *Anchor, header *lightclient.Header) error {
+	err := r.verifyHash(ctx, anchor, header, nil)
+	if final, isFinal := errors.AsType[finalError](err); isFinal {
+		return final.err
+	}
+	return err
+}
+
 // verifyHash checks that the ledger finalized header.Hash(). It returns a finalError if no copy of the block could verify.
-func (r *Reader) verifyHash(ctx context.Context, anchor *Anchor, header *lightclient.Header) error {
+func (r *Reader) verifyHash(
+	ctx context.Context, anchor *Anchor, header *lightclient.Header, trustCommit func(context.Context, *lightclient.Header) error,
+) error {
 	leaf := protocol.BlockLeaf{Height: header.Height(), BlockHash: header.Hash()}
 	if expectedHash, isKnown := r.links.findHash(anchor, leaf.Height); isKnown {
 		return compareHash(header, expectedHash)
 	}
 	var commitErr error
-	if r.options.TrustCommit != nil && anchor.IsBeforeAccumulator(leaf.Height) {
-		if commitErr = r.options.TrustCommit(ctx, header); commitErr == nil {
+	if trustCommit != nil && anchor.IsBeforeAccumulator(leaf.Height) {
+		if commitErr = trustCommit(ctx, header); commitErr == nil {
 			return nil
 		}
 	}
@@ -191,7 +203,7 @@ func (r *Reader) verifyHash(ctx context.Context, anchor *Anchor, header *lightcl
 
 func compareHash(header *lightclient.Header, expectedHash protocol.Hash) error {
 	if header.Hash() != expectedHash {
-		return fmt.Errorf("%w at height %d than %s", errWrongBlock, header.Height(), header.Hash())
+		return fmt.Errorf("%w at height %d than %s", ErrWrongBlock, header.Height(), header.Hash())
 	}
 	return nil
 }

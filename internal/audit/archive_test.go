@@ -2,9 +2,11 @@ package audit
 
 import (
 	"context"
+	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -17,11 +19,23 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
+// segmentFilter hides the validators' segments, which they delete only once all their blocks have expired.
+type segmentFilter struct{ http.RoundTripper }
+
+func (f segmentFilter) RoundTrip(request *http.Request) (*http.Response, error) {
+	if strings.HasPrefix(request.URL.Path, "/archive/segments/") {
+		return nil, os.ErrNotExist
+	}
+	return f.RoundTripper.RoundTrip(request)
+}
+
 func openEditedClient(t *testing.T, network *devnettest.Network, editFile func(*client.Network)) *client.Client {
 	file, err := client.LoadNetwork(network.NetworkPath())
 	require.NoError(t, err)
 	editFile(file)
-	sdk, err := client.New(file)
+	sdk, err := client.New(file, client.WithTransportWrapper(func(transport http.RoundTripper) http.RoundTripper {
+		return segmentFilter{transport}
+	}))
 	require.NoError(t, err)
 	t.Cleanup(func() { sdk.Close() })
 	return sdk
@@ -54,7 +68,7 @@ func TestOtherLedgerFollowsARangeThatValidatorsHavePruned(t *testing.T) {
 		require.NoError(t, err)
 		return status
 	}
-	first := sendTransfer()
+	sendTransfer()
 	status := sendTransfer()
 	runAudit := func(sdk *client.Client, firstHeight uint64) (*Report, error) {
 		return RunRange(ctx, sdk, Range{
@@ -89,19 +103,16 @@ func TestOtherLedgerFollowsARangeThatValidatorsHavePruned(t *testing.T) {
 		require.Zero(t, report.Ledgers[kestrel].UncheckedPackets)
 
 		_, err = runAudit(validatorsOnly, firstHeight)
-		require.ErrorIs(t, err, client.ErrHistoryPruned)
+		require.ErrorIs(t, err, client.ErrArchiveUnavailable)
 	}
 	_, err := RunRange(ctx, validatorsOnly, Range{LastHeights: map[string]uint64{"kestrel": status.Settled.Height}})
-	require.ErrorIs(t, err, client.ErrHistoryPruned, "with default starts")
-	_, err = RunRange(ctx, validatorsOnly, Range{LastHeights: map[string]uint64{"kestrel": first.Included.Height - 1}})
-	require.NoError(t, err, "a range without packets needs no block of osprey")
+	require.ErrorIs(t, err, client.ErrArchiveUnavailable, "with default starts")
 
-	// A later transfer extends the range into blocks that Osprey's validator retains.
-	restartWithRetention(t, network.ListValidators("osprey")[0], "1h")
-	require.NoError(t, network.WaitUntilReady(ctx))
-	pruned := status
-	status = sendTransfer()
-	report, err := runAudit(validatorsOnly, pruned.Included.Height)
-	require.ErrorIs(t, err, client.ErrHistoryPruned)
-	require.Positive(t, report.Ledgers[kestrel].UncheckedPackets)
+	withMirror := openEditedClient(t, network, func(file *client.Network) {
+		file.Ledgers[osprey].Archives, file.Gateways = []string{file.Gateways[0] + "/osprey/archive"}, nil
+	})
+	report, err := runAudit(withMirror, 1)
+	require.NoError(t, err)
+	require.False(t, report.HistoryPruned)
+	require.Equal(t, 2, report.Ledgers[kestrel].CreditedPackets)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 	"time"
 
@@ -17,7 +18,7 @@ const tipLagTimeout = 10 * time.Second
 
 // Range selects the blocks of an audit. Both maps are keyed by ledger ID, and their heights are inclusive.
 type Range struct {
-	// FirstHeights defaults to the oldest block that a quorum of endpoints retains. If it has one ledger, the other
+	// FirstHeights defaults to client.Ledger.GetFirstGaplessHeight. If it has one ledger, the other
 	// starts after the last height that this one had verified before, if any endpoint retains that block.
 	FirstHeights map[string]uint64
 	// LastHeights defaults to the tips. If it has one ledger, the other is checked as far as this one
@@ -113,11 +114,7 @@ func (r Range) selectStreams(ctx context.Context, network *client.Client) (strea
 
 func followStreams(ctx context.Context, network *client.Client, streams [2]*blockStream) (*Report, error) {
 	for index, ledger := range network.Ledgers() {
-		// FollowEvents would wait for an endpoint that is down, because it may retain the block.
-		if _, err := ledger.GetEncodedBlocks(ctx, nil, max(streams[index].Height, 1), 1); client.IsHistoryMissing(err) {
-			return NewChecker(streams[0].Start, streams[1].Start).BuildReport(), err
-		}
-		next, stop := iter.Pull2(ledger.FollowEvents(ctx, streams[index].Height, ListEventKinds()...))
+		next, stop := iter.Pull2(ledger.ReadEvents(ctx, streams[index].Height, math.MaxUint64, ListEventKinds()...))
 		defer stop()
 		streams[index].readBlock = func() (*client.Block, error) {
 			block, err, _ := next() // The sequence ends only after an error.
@@ -171,11 +168,10 @@ func (r Range) selectLastHeight(ledger *client.Ledger, tip *lightclient.Header) 
 func (r Range) selectStartHeight(ctx context.Context, ledger *client.Ledger, stream *blockStream) error {
 	if firstHeight, isGiven := r.FirstHeights[ledger.ID()]; isGiven {
 		stream.Height = max(firstHeight, 1) - 1
-		// A follower would wait silently for a failed endpoint that may be the only one with this block.
 		_, err := readSummaryBlock(ctx, ledger, max(stream.Height, 1))
 		return err
 	}
-	earliestHeight, err := ledger.GetEarliestHeight(ctx)
+	earliestHeight, err := ledger.GetFirstGaplessHeight(ctx)
 	if err != nil {
 		return err
 	}

@@ -94,6 +94,6 @@ func TestRangeThatEndsInPrunedHistoryFails(t *testing.T) {
 		earliestHeight, err := network.Kestrel.GetEarliestHeight(ctx)
 		return err == nil && earliestHeight > 2
 	}))
-	_, err := RunRange(ctx, network.Client, Range{LastHeights: map[string]uint64{"kestrel": 1}})
-	require.ErrorIs(t, err, client.ErrHistoryPruned)
+	_, err := RunRange(ctx, openEditedClient(t, network, func(*client.Network) {}), Range{LastHeights: map[string]uint64{"kestrel": 1}})
+	require.ErrorIs(t, err, client.ErrArchiveUnavailable)
 }

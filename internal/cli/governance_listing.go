@@ -9,11 +9,11 @@ import (
 )
 
 // hasListedSupply reports whether the block that used the sequence of operation, at or below lastHeight, credited
-// its supply to its receiver. No state shows that, so the result is false if the block is pruned.
+// its supply to its receiver. No state shows that, so the result is false if the block is in a gap from before protocol version 4.
 func hasListedSupply(
 	ctx context.Context, ledger *client.Ledger, operation *protocol.Governance, lastHeight uint64,
 ) (bool, error) {
-	firstHeight, err := ledger.GetEarliestHeight(ctx)
+	firstHeight, err := ledger.GetFirstGaplessHeight(ctx)
 	if err != nil {
 		return false, err
 	}

@@ -45,7 +45,10 @@ type searchTest struct {
 // startSearchTest adds gateways to the network file of Search.Ledger.
 func startSearchTest(t *testing.T, gateways ...string) *searchTest {
 	t.Parallel()
-	s := &searchTest{t: t, network: devnettest.Start(t, func(options *devnet.Options) { options.SetValidatorCount(1) })}
+	s := &searchTest{t: t, network: devnettest.Start(t, func(options *devnet.Options) {
+		options.SetValidatorCount(1)
+		options.GenesisVersion = protocol.Version3
+	})}
 	s.key = s.network.LoadAccount(t, "alice")
 	config, err := client.LoadNetwork(s.network.NetworkPath())
 	require.NoError(t, err)
@@ -68,6 +71,9 @@ type pruningTransport struct {
 }
 
 func (p pruningTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if strings.Contains(request.URL.Path, "/archive/") {
+		return nil, errors.New("the endpoints of earlier releases have no archive")
+	}
 	if path.Base(request.URL.Path) != "GetBlockEvents" {
 		return p.RoundTripper.RoundTrip(request)
 	}

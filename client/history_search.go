@@ -1,0 +1,49 @@
+package client
+
+import (
+	"context"
+	"slices"
+
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// An archive has no index. Where the endpoints' indexes lack the blocks that decide a status, the client reads those
+// blocks itself. A complete scan also proves absence, with no attestation.
+
+// scanWindow looks for a transaction in the finalized blocks of window, and records it in s.proven. isAbsent means that
+// no block executed it or ever will.
+func (s inclusionSearch) scanWindow(ctx context.Context, window protocol.NonInclusion) (isAbsent bool, _ error) {
+	l, id := s.ledger, window.TransactionID
+	tip, err := l.GetTip(ctx)
+	if err != nil {
+		return false, err
+	}
+	isListed := func(event *protocol.TransactionsIncluded) bool {
+		return slices.ContainsFunc(event.Transactions, func(entry protocol.IncludedTransaction) bool { return entry.ID == id })
+	}
+	for block, err := range l.scanEvents(ctx, window.FirstHeight, min(window.LastHeight, tip.Height()), protocol.EventTransactionsIncluded, protocol.EventSendsExecuted) {
+		if err == nil && slices.ContainsFunc(selectEvents[*protocol.TransactionsIncluded](block), isListed) {
+			block, err = l.downloadDecodedBlock(ctx, block.Height(), slices.Concat(sentBatchKinds, []protocol.EventKind{protocol.EventSendsExecuted}))
+		}
+		if err == nil {
+			err = s.recordInclusions(block)
+		}
+		if err != nil || s.proven[id].Load() != nil {
+			return false, err
+		}
+	}
+	return tip.Height() >= window.LastHeight, nil
+}
+
+// scanSettlements applies the settlements of batch up to lastHeight, and stops once none of its transfers is unsettled.
+func (l *Ledger) scanSettlements(ctx context.Context, batch batchStatuses, lastHeight uint64) error {
+	for block, err := range l.scanEvents(ctx, batch[0].Included.Height+1, lastHeight, protocol.EventBatchSettled) {
+		if err != nil {
+			return err
+		}
+		if batch.applyEvents(batchEvents{blocks: []*Block{block}}); !slices.ContainsFunc(batch, isUnsettled) {
+			break
+		}
+	}
+	return nil
+}
