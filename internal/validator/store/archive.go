@@ -24,7 +24,11 @@ func (s *Store) openHistory(options Options) (err error) {
 		return err
 	}
 	if options.Retention > 0 {
+		// The operator's archives may name this directory, which must never count as another copy.
 		s.archive.DeclareRetention()
+		if err := s.archive.Sync(); err != nil {
+			return err
+		}
 	}
 	if s.uncopiedHeight.Store(math.MaxUint64); options.RequiresCopy {
 		s.uncopiedHeight.Store(1)
@@ -86,7 +90,8 @@ func (s *Store) FillFromArchives(ctx context.Context, reader *archive.Reader, an
 // FindUncopiedSegment returns the stored heights of the oldest segment that the retention would delete once ConfirmCopy is
 // called with endHeight, the height after it. isFound is false if there is none.
 func (s *Store) FindUncopiedSegment() (heights eventlog.Ranges, endHeight uint64, isFound bool) {
-	uncopied := s.GetHistoryRanges().Intersect(eventlog.HeightRange{First: s.uncopiedHeight.Load(), Last: math.MaxUint64})
+	// The retention also deletes blocks that are not served: those without a commit, and restored files of pruned heights.
+	uncopied := s.GetHistoryRanges().Merge(s.archive.GetRanges()).Intersect(eventlog.HeightRange{First: s.uncopiedHeight.Load(), Last: math.MaxUint64})
 	if len(uncopied) == 0 {
 		return nil, 0, false
 	}

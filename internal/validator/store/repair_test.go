@@ -12,7 +12,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/internal/archive"
 	"github.com/proofrelay/proofrelay/internal/archive/layout"
+	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -62,4 +64,28 @@ func TestBodyIsDurableAfterAFailedSyncAndARestart(t *testing.T) {
 	}))), syscall.EIO)
 	require.NoError(t, storeBody(cleanPagesFS{memory}))
 	require.True(t, hasBody(openStore(t, buildOptions(memory.CrashClone(vfs.CrashCloneCfg{}), 0)), digest))
+}
+
+// A validator whose archives list its own directory reads this file, and must not count itself as the other copy.
+func TestManifestFileDeclaresTheRetentionFromTheStart(t *testing.T) {
+	options := Options{Directory: t.TempDir(), BlockInterval: testBlockInterval, Retention: time.Hour}
+	openStore(t, options)
+	manifest, err := archive.ReadManifest(t.Context(), archive.NewDirectorySource(filepath.Join(options.Directory, archiveDirectory)), options.Identity)
+	require.NoError(t, err)
+	require.True(t, manifest.DropsSegments)
+}
+
+func TestRetentionAsksForACopyOfSegmentsThatItDoesNotServe(t *testing.T) {
+	options := buildOptions(vfs.NewMem(), 10)
+	s := openStore(t, options)
+	finalizeBlocks(t, s, 2*layout.SegmentBlocks+20)
+	require.NoError(t, s.Close())
+	options.RequiresCopy = true
+	s = openStore(t, options)
+	// An operator has restored the files of pruned heights, which may now be their last copy.
+	require.NoError(t, s.GetArchive().AppendEncoded(1, buildBlock(1).SignedHeader, buildEvents(1)))
+	heights, endHeight, isFound := s.FindUncopiedSegment()
+	require.True(t, isFound)
+	require.Equal(t, eventlog.Ranges{{First: 1, Last: 1}}, heights)
+	require.Equal(t, uint64(layout.SegmentBlocks+1), endHeight)
 }
