@@ -90,25 +90,35 @@ func (c Check) Run(ctx context.Context) (*CheckReport, error) {
 	if err := reader.checkHashes(ctx, c.Subject, c.Anchor, report); err != nil {
 		return nil, err
 	}
-	return report, c.checkSeal(ctx, report)
+	if err := checkSeal(ctx, c.Subject, c.Anchor.Seal, report); !errors.Is(err, errNoSealIndex) {
+		return report, err
+	}
+	return report, nil // Only a node with all sealed blocks can have the tree.
 }
 
-// checkSeal verifies the tree of the anchor's seal, if Subject has its index. Only a node with all sealed blocks can have it.
-func (c Check) checkSeal(ctx context.Context, report *CheckReport) error {
-	seal := c.Anchor.Seal
+var errNoSealIndex = errors.New("the archive has no index of the seal")
+
+// HasIntactSeal reports whether subject has the index and every hash of seal.
+func HasIntactSeal(ctx context.Context, subject Source, seal protocol.HistorySeal) bool {
+	report := new(CheckReport)
+	return checkSeal(ctx, subject, seal, report) == nil && len(report.Faults) == 0
+}
+
+// checkSeal verifies the tree of seal in subject.
+func checkSeal(ctx context.Context, subject Source, seal protocol.HistorySeal, report *CheckReport) error {
 	if seal.LeafCount == 0 {
 		return nil
 	}
-	index, err := readSealIndex(ctx, &timedSource{source: c.Subject, timeout: longTimeout}, seal)
+	index, err := readSealIndex(ctx, &timedSource{source: subject, timeout: longTimeout}, seal)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+		return errNoSealIndex
 	} else if fault := FindFault(err); fault != nil {
 		report.addFault(fault)
 		return nil
 	} else if err != nil {
 		return err
 	}
-	reader := NewReader(ReaderOptions{Identity: c.Options.Identity, Sources: []Source{c.Subject}})
+	reader := NewReader(ReaderOptions{Sources: []Source{subject}})
 	tree := getSealTree(seal, index)
 	for leafIndex := uint64(0); leafIndex < seal.LeafCount; {
 		groups, err := reader.readGroups(ctx, tree, leafIndex)

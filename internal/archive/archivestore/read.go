@@ -22,12 +22,48 @@ func (s *Store) GetSignedRanges() eventlog.Ranges {
 	return s.GetRanges().Overlap(s.commits.getRanges().Union(inline))
 }
 
-func readHead(file io.ReaderAt, height uint64, extent layout.Extent) (*layout.Head, error) {
+// errForeignRecord reports an intact record of another ledger or network.
+var errForeignRecord = fmt.Errorf("%w: the record is of another ledger or network", ErrDamaged)
+
+// checkHead finds what passes a checksum: a file that was copied from another ledger, network or series.
+func (s *series) checkHead(head *layout.Head) error {
+	header, err := lightclient.DecodeHeader(head.Header)
+	if err != nil {
+		return nil //nolint:nilerr // AppendEncoded takes any bytes as a header, and those name no ledger.
+	}
+	// The network file of a network that began at protocol version 1 may have no network ID yet.
+	if err := header.VerifyContent(s.identity); err != nil && !s.identity.NetworkID.IsZero() {
+		return fmt.Errorf("%w: %s", errForeignRecord, err.Error())
+	}
+	if s.name == layout.Commits {
+		if !header.HasVotes() {
+			return fmt.Errorf("%w: the commit of height %d has no votes", ErrDamaged, header.Height())
+		}
+		return nil
+	}
+	events := make([]protocol.EncodedEvent, len(head.Events))
+	for index, event := range head.Events {
+		events[index] = protocol.EncodedEvent{Kind: event.Kind, BodyHash: event.BodyHash}
+	}
+	if err := header.VerifyEvents(events); err != nil {
+		return fmt.Errorf("%w: %s", ErrDamaged, err.Error())
+	}
+	return nil
+}
+
+func (s *series) readCheckedHead(file io.ReaderAt, height uint64, extent layout.Extent) (*layout.Head, error) {
 	encoded, err := archive.ReadFileRange(file, extent.Offset, extent.HeadSize)
 	if err != nil {
 		return nil, err
 	}
-	return layout.DecodeHead(encoded, height, extent)
+	head, err := layout.DecodeHead(encoded, height, extent)
+	if err == nil {
+		err = s.checkHead(head)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return head, nil
 }
 
 func readBody(file io.ReaderAt, extent layout.Extent, head *layout.Head, eventIndex int) ([]byte, error) {
@@ -55,7 +91,7 @@ func (s *Store) GetHead(height uint64) (*layout.Head, error) {
 
 func (s *series) readHead(height uint64) (head *layout.Head, err error) {
 	err = s.readRecord(height, func(file io.ReaderAt, extent layout.Extent) error {
-		head, err = readHead(file, height, extent)
+		head, err = s.readCheckedHead(file, height, extent)
 		return err
 	})
 	return head, err
@@ -118,7 +154,7 @@ func (s *Store) ReadEvents(height uint64) ([]protocol.EncodedEvent, error) {
 
 func (s *series) readEvents(height uint64) (events []protocol.EncodedEvent, err error) {
 	err = s.readRecord(height, func(file io.ReaderAt, extent layout.Extent) error {
-		head, err := readHead(file, height, extent)
+		head, err := s.readCheckedHead(file, height, extent)
 		if err != nil {
 			return err
 		}

@@ -13,15 +13,16 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// StoreSeal writes the tree of anchor.Seal, unless there is none or the store has it. It computes the tree from the stored
+// StoreSeal writes the tree of anchor.Seal, unless there is none or the store has it intact. It computes the tree from the stored
 // blocks: all that are before the accumulator, or else the heights that a source of reader lists. If neither gives the
 // seal's root, it returns archive.ErrUnavailable.
 func (s *Store) StoreSeal(ctx context.Context, reader *archive.Reader, anchor *archive.Anchor) error {
 	seal := anchor.Seal
-	if seal.LeafCount == 0 {
+	if intact := s.intactSeal.Load(); seal.LeafCount == 0 || intact != nil && *intact == seal {
 		return nil
 	}
-	if encoded, _ := s.files.readRange(layout.FormatSealIndexName(seal), 0, layout.MaxJSONSize); json.Valid(encoded) {
+	if archive.HasIntactSeal(ctx, s, seal) {
+		s.intactSeal.Store(&seal)
 		return nil
 	}
 	stored := s.GetRanges().Intersect(eventlog.HeightRange{First: 1, Last: anchor.GetLastOldHeight()})

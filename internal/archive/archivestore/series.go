@@ -17,12 +17,17 @@ import (
 	"github.com/proofrelay/proofrelay/internal/archive"
 	"github.com/proofrelay/proofrelay/internal/archive/layout"
 	"github.com/proofrelay/proofrelay/internal/eventlog"
+	"github.com/proofrelay/proofrelay/protocol"
 )
+
+// damagedSuffix marks a file in which no block was readable. Nothing reads or serves it.
+const damagedSuffix = ".damaged"
 
 // series is one directory of segments. Methods that change it need Store.writeMutex.
 type series struct {
-	files *fileSet
-	name  layout.Series
+	files    *fileSet
+	name     layout.Series
+	identity protocol.LedgerIdentity
 
 	// mutex guards the fields below, and is held for writing while a segment changes its name. Only a holder of
 	// Store.writeMutex changes ranges or partials, so it reads them without mutex.
@@ -42,8 +47,8 @@ type partialSegment struct {
 	isDirty bool
 }
 
-func openSeries(files *fileSet, name layout.Series) (*series, error) {
-	s := &series{files: files, name: name, partials: map[uint64]*partialSegment{}, suspects: map[uint64]bool{}}
+func openSeries(files *fileSet, name layout.Series, identity protocol.LedgerIdentity) (*series, error) {
+	s := &series{files: files, name: name, identity: identity, partials: map[uint64]*partialSegment{}, suspects: map[uint64]bool{}}
 	directories, err := files.list(string(name))
 	if err != nil {
 		return nil, err
@@ -88,7 +93,9 @@ func (s *series) recoverPartial(firstHeight uint64) error {
 		return s.files.remove(name)
 	}
 	partial, err := s.loadPartial(name, firstHeight)
-	if err != nil {
+	if errors.Is(err, ErrDamaged) {
+		return s.retireFile(name, firstHeight)
+	} else if err != nil {
 		return err
 	}
 	s.partials[firstHeight] = partial
@@ -100,7 +107,7 @@ func (s *series) recoverPartial(firstHeight uint64) error {
 	return s.sealIfComplete(partial)
 }
 
-// loadPartial returns the records that the table of the file name lists within the file's size.
+// loadPartial returns the records that the table of the file name lists within the file's size, or ErrDamaged.
 func (s *series) loadPartial(name string, firstHeight uint64) (*partialSegment, error) {
 	partial := &partialSegment{table: layout.Table{FirstHeight: firstHeight}, size: layout.TableSize, isDirty: true}
 	file, err := s.files.open(name)
@@ -119,15 +126,27 @@ func (s *series) loadPartial(name string, firstHeight uint64) (*partialSegment, 
 	if err != nil {
 		return nil, err
 	}
-	// A file without a valid table was never synced, or is damaged. Either way it has no block.
-	if table, err := layout.DecodeTable(encoded, firstHeight); err == nil {
-		for index, extent := range table.Extents {
-			if extent.GetEnd() <= info.Size() {
-				partial.table.Extents[index] = extent
-			}
+	if len(bytes.Trim(encoded, "\x00")) == 0 { // The file was never synced.
+		return partial, nil
+	}
+	table, err := layout.DecodeTable(encoded, firstHeight)
+	if err != nil {
+		return nil, err
+	}
+	for index, extent := range table.Extents {
+		if extent.GetEnd() <= info.Size() {
+			partial.table.Extents[index] = extent
 		}
 	}
 	return partial, nil
+}
+
+// retireFile gives damagedSuffix to the file name, which may be missing.
+func (s *series) retireFile(name string, firstHeight uint64) error {
+	if err := s.files.rename(name, s.name.FormatSegmentName(firstHeight, damagedSuffix)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 func (s *series) getRanges() eventlog.Ranges {
@@ -234,6 +253,9 @@ func (s *series) sealIfComplete(partial *partialSegment) error {
 		delete(s.partials, partial.table.FirstHeight)
 	}
 	s.mutex.Unlock()
+	if err == nil {
+		err = s.files.remove(s.name.FormatSegmentName(partial.table.FirstHeight, damagedSuffix))
+	}
 	if err != nil {
 		return err
 	}
@@ -249,7 +271,10 @@ func (s *series) dropSegments(heights eventlog.HeightRange) error {
 		}
 		segment := layout.GetSegmentHeights(remaining[0].First)
 		s.mutex.Lock()
-		err := s.files.remove(s.formatCurrentName(segment.First))
+		err := s.files.remove(s.name.FormatSegmentName(segment.First, damagedSuffix))
+		if err == nil {
+			err = s.files.remove(s.formatCurrentName(segment.First))
+		}
 		if err == nil {
 			s.ranges = s.ranges.Subtract(segment)
 			delete(s.partials, segment.First)
@@ -330,9 +355,17 @@ func (s *series) removeRecords(heights eventlog.Ranges) error {
 }
 
 func (s *series) unsealSegment(removed eventlog.Ranges) (err error) {
-	firstHeight := layout.GetSegmentHeights(removed[0].First).First
+	segment := layout.GetSegmentHeights(removed[0].First)
+	firstHeight := segment.First
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if slices.Equal(removed, s.ranges.Intersect(segment)) {
+		if err = s.retireFile(s.formatCurrentName(firstHeight), firstHeight); err == nil {
+			s.ranges = s.ranges.Subtract(segment)
+			delete(s.partials, firstHeight)
+		}
+		return err
+	}
 	partial := s.partials[firstHeight]
 	if partial == nil {
 		sealedName := s.formatCurrentName(firstHeight)

@@ -1,5 +1,5 @@
-// Package archivestore writes a ledger's archive, reads it without verifying, and serves it. docs/archive.md specifies
-// the files.
+// Package archivestore writes a ledger's archive, reads it, and serves it. docs/archive.md specifies the files. A read checks
+// that a record is intact and belongs to the ledger, but verifies no signature and no path.
 //
 // Blocks arrive in any order. Each is appended to the partial segment of its height, and is readable at once through an
 // offset table in memory. Sync makes the appended bytes and their block hashes durable, and only then writes the table
@@ -9,6 +9,8 @@
 // Invariants:
 //   - A table on disk names only durable records, so Open reads no record, and a mirror may copy the directory at any time.
 //   - A sealed segment is never written. RemoveDamaged makes it partial again.
+//   - A file in which no block is readable is renamed and not overwritten, until its segment is complete again. It may be
+//     the last copy, with only a damaged preamble or a wrong name.
 //   - A failed write, as on a full disk, changes nothing that is readable, and may be repeated. After a failed fsync the state
 //     of the page cache is unknown, so every later change fails.
 package archivestore
@@ -55,6 +57,9 @@ type Store struct {
 	// writeMutex serializes all changes, and guards the fields below.
 	writeMutex      sync.Mutex
 	writtenManifest []byte
+
+	// intactSeal is the seal whose tree StoreSeal has checked or written since Open.
+	intactSeal atomic.Pointer[protocol.HistorySeal]
 }
 
 // Open opens or creates the archive of the ledger identity in directory.
@@ -81,16 +86,17 @@ func (s *Store) recoverFiles() (err error) {
 			s.writtenManifest = encoded
 		}
 	}
-	if s.blocks, err = openSeries(s.files, layout.Blocks); err != nil {
+	if s.blocks, err = openSeries(s.files, layout.Blocks, s.identity); err != nil {
 		return err
 	}
-	if s.commits, err = openSeries(s.files, layout.Commits); err != nil {
+	if s.commits, err = openSeries(s.files, layout.Commits, s.identity); err != nil {
 		return err
 	}
 	// A start with the wrong genesis may have written the manifest, so the blocks decide.
-	if stored := s.GetRanges(); mismatchErr != nil && len(stored) > 0 {
-		if header, err := s.GetHeader(stored[len(stored)-1].Last); err != nil || header.VerifyContent(s.identity) != nil {
-			return fmt.Errorf("%w: %w", ErrOtherLedger, mismatchErr)
+	if stored := s.GetRanges(); s.writtenManifest == nil && len(stored) > 0 {
+		header, err := s.GetHeader(stored[len(stored)-1].Last)
+		if errors.Is(err, errForeignRecord) || mismatchErr != nil && (err != nil || header.VerifyContent(s.identity) != nil) {
+			return fmt.Errorf("%w: %w", ErrOtherLedger, cmp.Or(mismatchErr, err))
 		}
 	}
 	return s.Sync()
@@ -288,6 +294,7 @@ func (s *Store) encodeManifest() []byte {
 }
 
 // DeclareRetention makes the manifest say that this node drops old segments. A node with a retention calls it after Open.
+// The file says so after the next Sync.
 func (s *Store) DeclareRetention() { s.dropsSegments.Store(true) }
 
 // DropBelow deletes the segments that end below height. It keeps their block hashes, which later blocks' paths need.

@@ -1,10 +1,14 @@
 package archivestore_test
 
 import (
+	"errors"
 	"io"
+	"io/fs"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -285,5 +289,117 @@ func TestHandlerServesOnlyTheFilesOfTheArchive(t *testing.T) {
 		if body, _ := io.ReadAll(response.Body); response.Code == http.StatusPartialContent {
 			require.Equal(t, "PRA1", string(body))
 		}
+	}
+}
+
+func TestSegmentOfAnotherChainBecomesAGapThatFillCloses(t *testing.T) {
+	reference := appendBlocks(t, openStore(t, vfs.NewMem()), blocks)
+	otherChain := archivetest.NewChain(archivetest.Options{Seed: 1, Network: "other", ActivationHeight: 1, TransfersPerBlock: 1})
+	otherBlocks := otherChain.AppendBlocks(blockCount)
+	otherNetwork := appendBlocks(t, openStore(t, vfs.NewMem()), otherBlocks)
+	otherEvents := openStore(t, vfs.NewMem())
+	for index, block := range blocks {
+		require.NoError(t, otherEvents.Append(&archive.Block{Header: block.Header, Events: otherBlocks[index].Events}))
+	}
+	commitsName := layout.Commits.FormatSegmentName(1, layout.SealedSuffix)
+	for kind, test := range map[string]struct {
+		name    string
+		content []byte
+	}{
+		"blocks of another network":  {segmentName, readFile(t, otherNetwork, segmentName)},
+		"commits of another network": {commitsName, readFile(t, otherNetwork, commitsName)},
+		"events of other blocks":     {segmentName, readFile(t, otherEvents, segmentName)},
+		"commits in place of blocks": {segmentName, readFile(t, reference, commitsName)},
+		"blocks in place of commits": {commitsName, readFile(t, reference, segmentName)},
+	} {
+		t.Run(kind, func(t *testing.T) {
+			memory := vfs.NewMem()
+			require.NoError(t, appendBlocks(t, openStore(t, memory), blocks).Close())
+			writeFile(t, memory, test.name, test.content)
+			store := openStore(t, memory)
+			_, eventsErr := store.ListEvents(7)
+			_, headerErr := store.GetSignedHeader(7)
+			require.ErrorIs(t, errors.Join(eventsErr, headerErr), archivestore.ErrDamaged)
+			damaged, err := store.RemoveDamaged()
+			require.NoError(t, err)
+			require.Equal(t, eventlog.Ranges{layout.GetSegmentHeights(1)}, damaged)
+			require.NoError(t, store.Fill(t.Context(), newReader(reference), chain.Anchor, allHeights))
+			requireComplete(t, openStore(t, memory), reference)
+		})
+	}
+}
+
+func TestRepairKeepsAnUnreadableFileUntilItHasAReplacement(t *testing.T) {
+	for name, storedCount := range map[string]int{segmentName: blockCount, layout.Blocks.FormatSegmentName(1, layout.PartialSuffix): 100} {
+		t.Run(name, func(t *testing.T) {
+			memory := vfs.NewMem()
+			store := appendBlocks(t, openStore(t, memory), blocks[:storedCount])
+			require.NoError(t, store.Close())
+			content := readFile(t, store, name)
+			content[0] ^= 1 // Every record is intact.
+			writeFile(t, memory, name, slices.Clone(content))
+			store = openStore(t, memory)
+			_, err := store.CheckSegment(t.Context(), 1)
+			require.NoError(t, err)
+			require.False(t, store.GetRanges().Contains(1))
+			keptName := "archive/" + layout.Blocks.FormatSegmentName(1, ".damaged")
+			file, err := memory.Open(keptName)
+			require.NoError(t, err)
+			kept, err := io.ReadAll(file)
+			require.NoError(t, errors.Join(err, file.Close()))
+			require.True(t, slices.Equal(content, kept))
+			requireComplete(t, appendBlocks(t, store, blocks), appendBlocks(t, openStore(t, vfs.NewMem()), blocks))
+			_, err = memory.Stat(keptName)
+			require.ErrorIs(t, err, fs.ErrNotExist)
+		})
+	}
+}
+
+func TestArchiveOfAnotherLedgerIsRefusedWithoutItsManifest(t *testing.T) {
+	memory := vfs.NewMem()
+	require.NoError(t, appendBlocks(t, openStore(t, memory), blocks).Close())
+	require.NoError(t, memory.Remove("archive/"+layout.ManifestName))
+	_, err := archivestore.Open(memory, "archive", protocol.LedgerIdentity{NetworkID: chain.Identity.NetworkID, LedgerID: "osprey"})
+	require.ErrorIs(t, err, archivestore.ErrOtherLedger)
+	require.Equal(t, eventlog.Ranges{allHeights}, openStore(t, memory).GetSignedRanges())
+}
+
+// A periodic copy gets the manifest of a node that has just lost its history, and keeps the earlier segments.
+func TestFillCopiesBlocksThatTheManifestOfAMirrorOmits(t *testing.T) {
+	reference := appendBlocks(t, openStore(t, vfs.NewMem()), blocks)
+	directory := t.TempDir()
+	original, err := archivestore.Open(vfs.Default, directory, chain.Identity)
+	require.NoError(t, err)
+	require.NoError(t, original.SetFirstHeight(1))
+	require.NoError(t, appendBlocks(t, original, blocks).Close())
+	for _, manifest := range [][]byte{readFile(t, openStore(t, vfs.NewMem()), layout.ManifestName), nil} {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, layout.ManifestName), manifest, 0o600))
+		store := openStore(t, vfs.NewMem())
+		require.NoError(t, store.Fill(t.Context(), newReader(archive.NewDirectorySource(directory)), chain.Anchor, allHeights))
+		requireComplete(t, store, reference)
+	}
+}
+
+func TestStoreSealRepairsADamagedTree(t *testing.T) {
+	upgraded := archivetest.NewChain(archivetest.Options{ActivationHeight: 80})
+	stored := upgraded.AppendBlocks(82)
+	var builder archive.SealBuilder
+	for _, block := range stored[:upgraded.Anchor.GetLastOldHeight()] {
+		builder.AddLeaf(protocol.BlockLeaf{Height: block.Header.Height(), BlockHash: block.Header.Hash()})
+	}
+	upgraded.Anchor.Seal = builder.GetSeal()
+	leafName, _ := layout.GetSealTree(upgraded.Anchor.Seal).LocateNode(0, 0)
+	for _, name := range []string{leafName, layout.FormatSealIndexName(upgraded.Anchor.Seal)} {
+		memory := vfs.NewMem()
+		var contents [2][]byte
+		for startIndex := range contents {
+			store, err := archivestore.Open(memory, "archive", upgraded.Identity)
+			require.NoError(t, err)
+			require.NoError(t, appendBlocks(t, store, stored).StoreSeal(t.Context(), newReader(), upgraded.Anchor))
+			require.NoError(t, store.Close())
+			contents[startIndex] = readFile(t, store, name)
+			writeFile(t, memory, name, []byte("{}"))
+		}
+		require.True(t, slices.Equal(contents[0], contents[1]), "%s differs", name)
 	}
 }

@@ -26,7 +26,8 @@ func unpackStore(t *testing.T, name string) (directory string, networkID protoco
 	network, err := client.LoadNetwork(filepath.Join(root, "devnet/network.toml"))
 	require.NoError(t, err)
 	directory = filepath.Join(root, "devnet/gateway/0/data/kestrel")
-	destination, err = archivestore.Open(vfs.Default, filepath.Join(directory, "archive"), protocol.LedgerIdentity{NetworkID: network.NetworkID, LedgerID: "kestrel"})
+	identity := protocol.LedgerIdentity{NetworkID: network.NetworkID, LedgerID: "kestrel", GenesisVersion: network.GenesisVersion}
+	destination, err = archivestore.Open(vfs.Default, filepath.Join(directory, "archive"), identity)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, destination.Close()) })
 	return directory, network.NetworkID, destination
