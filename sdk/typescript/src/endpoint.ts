@@ -3,15 +3,17 @@
 import { base64 } from "@scure/base";
 import { MAX_HEADER_SIZE } from "./codec.ts";
 import { separateCredentials } from "./credentials.ts";
-import { LagError, OverloadError } from "./errors.ts";
+import { LagError, OverloadError, UnknownFieldError } from "./errors.ts";
 import { NoSocketError, type Update, WalletSocket, type WebSocketClass } from "./socket.ts";
 import { PARAMETERS_KEY } from "./state.ts";
 import { runWithTimeout } from "./timers.ts";
 import { callStream, callUnary, type Fields, parseFields, parseList, parseUint, REQUEST_TIMEOUT_MS, type RequestOptions } from "./transport.ts";
 import type { Party } from "./trust.ts";
 
-/** How long HTTP replaces a socket that is not usable. */
+/** How long HTTP replaces a socket that did not open. */
 const NO_SOCKET_LIFETIME_MS = 60_000;
+/** For how long a gateway that has refused a field gets only those of release 0.3.0. The operators of a network upgrade one by one. */
+const OLD_RELEASE_LIFETIME_MS = 600_000;
 /** How long an endpoint may take to index a block that another one has just proven. */
 const INDEX_WAIT_MS = 3000;
 /** The longest with which a wallet leaves a silent gateway within 5 s of a slot. */
@@ -48,6 +50,7 @@ export class Endpoint {
   readonly #WebSocket?: WebSocketClass;
   #socket?: WalletSocket;
   #noSocketUntil = -Infinity;
+  #oldReleaseUntil = -Infinity;
   /** The latest answers with proofs, and with confirmations in their place. */
   readonly #tips: { proven?: TipsAnswer; confirmed?: TipsAnswer } = {};
   #ping?: { startTime: number; hasResponded: Promise<boolean> };
@@ -90,6 +93,38 @@ export class Endpoint {
   /** Yields the updates of a watch, which has no timeout. */
   async *watchTransaction(request: Fields, signal: AbortSignal): AsyncGenerator<Update> {
     try {
+      if (!this.#hasOldRelease) {
+        yield* this.#streamUpdates(request, signal);
+        return;
+      }
+    } catch (error) {
+      this.#recordOldRelease(error);
+    }
+    yield* this.#streamUpdates({ ...request, explainAfterMs: undefined }, signal);
+  }
+
+  get #hasOldRelease(): boolean {
+    return Date.now() < this.#oldReleaseUntil;
+  }
+
+  /** Rethrows error unless it is an UnknownFieldError. */
+  #recordOldRelease(error: unknown): void {
+    if (!(error instanceof UnknownFieldError)) throw error;
+    this.#oldReleaseUntil = Date.now() + OLD_RELEASE_LIFETIME_MS;
+  }
+
+  /** Calls callCurrent, and callOld instead if the gateway does not know that request. */
+  async #callByRelease(callCurrent: () => Promise<Fields>, callOld: () => Promise<Fields>): Promise<Fields> {
+    try {
+      if (!this.#hasOldRelease) return await callCurrent();
+    } catch (error) {
+      this.#recordOldRelease(error);
+    }
+    return callOld();
+  }
+
+  async *#streamUpdates(request: Fields, signal: AbortSignal): AsyncGenerator<Update, void> {
+    try {
       for await (const { update } of this.#getSocket().streamResponses({ watch: request }, signal)) yield parseFields(update);
     } catch (error) {
       if (!(error instanceof NoSocketError)) throw error;
@@ -113,6 +148,7 @@ export class Endpoint {
 
   /** Returns the current state from a watch on the socket, which costs less than an HTTP request. It is empty if that fails. */
   async peekTransaction(request: Fields, signal: AbortSignal): Promise<Update> {
+    if (this.#hasOldRelease) return {};
     try {
       return await runWithTimeout(REQUEST_TIMEOUT_MS, signal, async (requestSignal) => {
         const watch = { ...request, until: "TRANSACTION_STATE_SAVED", explainAfterMs: 0 };
@@ -124,6 +160,7 @@ export class Endpoint {
       });
     } catch (error) {
       if (error instanceof NoSocketError) this.#suspendSocket();
+      else if (error instanceof UnknownFieldError) this.#recordOldRelease(error);
       else if (signal.aborted || error instanceof OverloadError) throw error;
       return {};
     }
@@ -153,8 +190,9 @@ export class Endpoint {
   async listSetChanges(ledgerId: string, height: bigint, signal: AbortSignal): Promise<unknown[]> {
     const afterHeight = String(height);
     const callHttp = () => this.callLedger(ledgerId, "ListValidatorSetChanges", { afterHeight }, { signal, maxSize: 1.5 * MAX_CHANGES_PER_PAGE * MAX_HEADER_SIZE });
+    const callSocket = () => this.#callSocket({ listSetChanges: { ledgerId, afterHeight } }, "setChanges", callHttp, signal);
     // A client without an open socket already has an HTTP connection.
-    const page = await (this.#socket?.isOpen ? this.#callSocket({ listSetChanges: { ledgerId, afterHeight } }, "setChanges", callHttp, signal) : callHttp());
+    const page = await (this.#socket?.isOpen ? this.#callByRelease(callSocket, callHttp) : callHttp());
     return parseList(page.headers, MAX_CHANGES_PER_PAGE);
   }
 
@@ -170,14 +208,11 @@ export class Endpoint {
   }
 
   getTips(request: Fields, signal?: AbortSignal): Promise<Fields> {
-    return this.#callSocket({ getTips: request }, "tips", () => this.callGateway("GetTips", request, signal), signal);
+    const send = (query: Fields) => this.#callSocket({ getTips: query }, "tips", () => this.callGateway("GetTips", query, signal), signal);
+    return this.#callByRelease(() => send(request), () => send({ omitProofs: request.omitProofs }));
   }
 
   #getSocket(): WalletSocket {
-    if (this.#socket?.isIncompatible) {
-      this.#socket = undefined;
-      this.#suspendSocket();
-    }
     if (!this.#WebSocket || Date.now() < this.#noSocketUntil) throw new NoSocketError();
     if (!this.#socket || this.#socket.isClosed) this.#socket = new WalletSocket(this.#socketUrl, this.#WebSocket);
     return this.#socket;

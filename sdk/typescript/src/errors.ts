@@ -29,6 +29,9 @@ export function isOutOfRange(error: unknown): boolean {
 /** A gateway lacks a block that it may still copy, because one of its upstream endpoints has failed. */
 export class UpstreamFailedError extends Error {}
 
+/** A gateway of an earlier release cannot decode a request in JSON that has a field of a later one. */
+export class UnknownFieldError extends Error {}
+
 /** An endpoint answers, but lacks a block that it normally gets within moments. */
 export class LagError extends Error {}
 

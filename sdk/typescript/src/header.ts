@@ -3,7 +3,7 @@
 import { concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 import { computeHash, decodeWhole, encodeBytes, MAX_HEADER_SIZE, PUBLIC_KEY_SIZE, type Reader, requireEqual, requireValid } from "./codec.ts";
-import { isValidSignature } from "./ed25519.ts";
+import { isValidSignature } from "./keys.ts";
 import { Memo } from "./memo.ts";
 import { computeMerkleRoot, hashChildren, hashLeaf, MAX_PATH_LENGTH } from "./merkle.ts";
 import { computeChainId, type LedgerConfig } from "./network.ts";

@@ -1,10 +1,11 @@
 // Keys, signatures and addresses.
 
+import { ed25519 } from "@noble/curves/ed25519.js";
 import { randomBytes } from "@noble/hashes/utils.js";
 import { bech32m, hex } from "@scure/base";
-import { ADDRESS_SIZE, computeHash } from "./codec.ts";
-import { createKeyPair } from "./ed25519.ts";
+import { ADDRESS_SIZE, computeHash, SIGNATURE_SIZE } from "./codec.ts";
 import { RejectionError, sanitizeText } from "./errors.ts";
+import { describeKey, nodeCrypto } from "./node-crypto.ts";
 
 const SEED_SIZE = 32;
 
@@ -19,7 +20,12 @@ export function generateSeed(): Uint8Array {
 }
 
 export function createSigner(seed: Uint8Array): Signer {
-  return createKeyPair(seed);
+  const ownSeed = Uint8Array.from(seed);
+  const publicKey = ed25519.getPublicKey(seed);
+  const native = nodeCrypto;
+  if (!native) return { publicKey, sign: (message) => ed25519.sign(message, ownSeed) };
+  const privateKey = native.createPrivateKey(describeKey(publicKey, ownSeed));
+  return { publicKey, sign: (message) => Uint8Array.from(native.sign(null, message, privateKey)) };
 }
 
 /** Returns the signer of an unencrypted key file of the command line. */
@@ -45,4 +51,10 @@ export function parseAddress(text: string): { ledgerId: string; address: Uint8Ar
     throw new RejectionError("invalid_field", `"${sanitizeText(text)}" is not a bech32m address with a valid checksum`);
   }
   return { ledgerId: decoded.prefix, address };
+}
+
+/** Follows ZIP 215, as the ledgers do. Node.js accepts a subset of those signatures, so only its acceptance is final. */
+export function isValidSignature(publicKey: Uint8Array, message: Uint8Array, signature: Uint8Array): boolean {
+  if (signature.length !== SIGNATURE_SIZE) return false;
+  return !!nodeCrypto?.verify(null, message, describeKey(publicKey), signature) || ed25519.verify(signature, message, publicKey, { zip215: true });
 }

@@ -22,7 +22,7 @@ import { KnownSets } from "./set-chain.ts";
 import { SetDownloader } from "./set-download.ts";
 import { type ActiveVersion, buildSequenceKey, decodeDenoms, type Denom, verifyDenoms, verifyOptionalEntry, verifySequence, verifyVersion, VERSION_KEY } from "./state.ts";
 import { runWithTimeout } from "./timers.ts";
-import { type Fields, parseBytes } from "./transport.ts";
+import { type Fields, parseBytes, parseFields, parseList } from "./transport.ts";
 import { type Claim, ClaimTracker, CONFIRMATION_LIFETIME_MS } from "./trust.ts";
 import type { ValidatorSet } from "./validators.ts";
 import { OVERDUE_DELAY_MS } from "./wait-schedule.ts";
@@ -39,6 +39,8 @@ interface SigningTip {
   height: bigint;
   value: Denom[];
   feeClass: number;
+  /** Is set to the time of its block if the tip is the last one of a halted ledger. No quorum has confirmed its signers. */
+  haltTime?: number;
 }
 
 /** The verified view of one ledger. */
@@ -65,6 +67,8 @@ export class Ledger {
   /** The height of the latest tip that was used for signing. */
   #signingHeight = 0n;
   #verifiedHeight = 0n;
+  /** When #verifiedHeight last rose. */
+  #verifiedTime = -Infinity;
   /** The latest endpoint whose header passed the first step, unless it has failed to give a tip since. */
   #reachableEndpoint?: Endpoint;
 
@@ -108,7 +112,9 @@ export class Ledger {
       const blockHash = await this.#blockHashes.confirmHash(endpoint, header.height, confirmedHeight, signal);
       requireValid(blockHash === hex.encode(computeBlockHash(header)), `a retired set of ${this.id} forged block ${header.height}`);
     }
-    if (header.height > this.#verifiedHeight) this.#verifiedHeight = header.height;
+    if (header.height <= this.#verifiedHeight) return;
+    this.#verifiedHeight = header.height;
+    this.#verifiedTime = Date.now();
   }
 
   /** Reports whether publicKeys hold more than a third of the set that a quorum of endpoints calls current. */
@@ -170,21 +176,31 @@ export class Ledger {
 
   /** Returns a tip for which one gateway relays the signatures of a quorum of operators, if it can. That serves only for signing. */
   getRelayedTip(signal?: AbortSignal): Promise<SigningTip | undefined> {
-    return this.#askOneGateway(async (gateway, operators) => {
-      const { requestTime, response } = gateway.getConfirmedTips(this.#maxTipAgeMs);
+    const minHeight = this.#verifiedHeight;
+    return this.#askOneGateway(async (gateway, operators, requestSignal) => {
+      // An answer from before the latest verified header may be below it.
+      const { requestTime, response } = gateway.getConfirmedTips(Math.min(this.#maxTipAgeMs, Math.abs(Date.now() - this.#verifiedTime) + 1));
       const answer = await response;
       operators.recordTips(gateway, answer.tips, requestTime);
-      return this.#confirmRelayedTip(gateway, answer);
+      const halted = parseList(answer.haltedTips, 2).map((entry) => parseFields(entry)).find(({ ledgerId }) => ledgerId === this.id);
+      return halted ? this.#confirmHalt(gateway, halted, answer.confirmations, requestSignal) : this.#confirmRelayedTip(gateway, answer, minHeight);
     }, signal);
   }
 
-  #confirmRelayedTip(gateway: Endpoint, { tips, confirmations }: Fields): SigningTip | undefined {
+  /** No endpoint is current on a halted ledger, so each new wallet would otherwise ask all of them in vain. */
+  async #confirmHalt(gateway: Endpoint, tip: Fields, confirmations: unknown, signal: AbortSignal): Promise<SigningTip | undefined> {
+    const header = parseTrustedHeader(tip.header);
+    if (header.height < this.#verifiedHeight || !this.operators?.confirmHalt(gateway, this.id, header.height, confirmations)) return undefined;
+    await this.verifySignatures(gateway, header, signal);
+    return { height: header.height, value: verifyTipDenoms(header, tip), feeClass: 0, haltTime: getCommitTime(header) };
+  }
+
+  #confirmRelayedTip(gateway: Endpoint, { tips, confirmations }: Fields, minHeight: bigint): SigningTip | undefined {
     const fields = findTip({ tips }, this.id);
     const parameters = parseBytes(fields.parameters);
     const tip = { ...parseTip(fields), parametersHash: hex.encode(computeHash(parameters)) };
-    // A gateway has the parameters of a block only a moment after the block.
-    const confirmed = tip.height + 1n >= this.#verifiedHeight && this.operators?.confirmTip(gateway, this.config, tip, confirmations);
-    return confirmed ? { height: tip.height > this.#verifiedHeight ? tip.height : this.#verifiedHeight, value: decodeDenoms(parameters), ...confirmed } : undefined;
+    const confirmed = tip.height >= minHeight && this.operators?.confirmTip(gateway, this.config, tip, confirmations);
+    return confirmed ? { height: tip.height, value: decodeDenoms(parameters), ...confirmed } : undefined;
   }
 
   /** Returns the answer of the first gateway that responds. It is undefined without operator keys, or if few gateways respond. */
@@ -220,7 +236,9 @@ export class Ledger {
    * of defaultFeeDenom, which is undefined if the caller chooses the fee, and only a confirmed tip has a fee estimate.
    */
   async getSigningTip(defaultFeeDenom: string | undefined, signal?: AbortSignal): Promise<SigningTip> {
-    const tip = (await this.getRelayedTip(signal)) ?? (await this.#queryDirectTip(defaultFeeDenom, signal));
+    const relayed = await this.getRelayedTip(signal);
+    const isUsable = relayed && !(relayed.haltTime && this.#raisesFee(relayed.value, defaultFeeDenom));
+    const tip = isUsable ? relayed : await this.#queryDirectTip(defaultFeeDenom, signal);
     this.#signingHeight = tip.height;
     return tip;
   }
@@ -228,8 +246,7 @@ export class Ledger {
   #queryDirectTip(defaultFeeDenom: string | undefined, signal?: AbortSignal): Promise<SigningTip> {
     return this.getTip({ signal }).catch(async (error: unknown) => {
       const tip = await this.#queryUnconfirmed(error, (endpoint) => this.#requestTip(endpoint), verifyTipDenoms, signal);
-      const listed = tip.value.find(({ name }) => name === defaultFeeDenom);
-      if (listed && listed.minimumFee > this.#getKnownFee(listed.name)) throw error;
+      if (this.#raisesFee(tip.value, defaultFeeDenom)) throw error;
       return { ...tip, feeClass: 0 };
     });
   }
@@ -252,7 +269,7 @@ export class Ledger {
   async #requestRelayedVersion(gateway: Endpoint, signal: AbortSignal): Promise<{ height: bigint; value: ActiveVersion } | undefined> {
     const answer = await gateway.getTips({ upgradeLedgerId: this.id, proofLedgerId: this.id }, signal);
     const tip = findTip(answer, this.id);
-    if (!tip.upgradeProof || !this.#confirmRelayedTip(gateway, answer)) return undefined;
+    if (!tip.upgradeProof || !this.#confirmRelayedTip(gateway, answer, 0n)) return undefined;
     const header = parseTrustedHeader(tip.header);
     const { height, validatorsHash } = parseTip(tip);
     // The operators have confirmed that set, so no retired one has signed header.
@@ -261,9 +278,10 @@ export class Ledger {
     return { height, value: verifyVersion(header.trailer.protocolRoot, parseBytes(tip.upgrade), parseBytes(tip.upgradeProof)) };
   }
 
-  /** Returns the last confirmed minimum fee of denom, or else that of the network file, or 0. */
-  #getKnownFee(denom: string): bigint {
-    return this.denoms.find(({ name }) => name === denom)?.minimumFee ?? this.config.minimumFees?.get(denom) ?? 0n;
+  /** Reports whether denoms have a minimum fee of denom above the last confirmed one, or else that of the network file, or 0. */
+  #raisesFee(denoms: Denom[], denom = ""): boolean {
+    const findFee = (listed: Denom[]) => listed.find(({ name }) => name === denom)?.minimumFee;
+    return (findFee(denoms) ?? 0n) > (findFee(this.denoms) ?? this.config.minimumFees?.get(denom) ?? 0n);
   }
 
   /** Returns one endpoint's answer after a quorum has failed with quorumError, or else throws that. It checks only the first step. */

@@ -3,13 +3,12 @@
 import { concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 import { encodeString, encodeUint, requireValid } from "./codec.ts";
-import { isValidSignature } from "./ed25519.ts";
 import type { Endpoint } from "./endpoint.ts";
 import type { Answer } from "./endpoints.ts";
 import { InvalidProofError, isOutOfRange, LagError, UnavailableError, UntrustedSetError } from "./errors.ts";
 import { MAX_EVENTS_SIZE, verifyBlockEvents } from "./events.ts";
 import { getCommitTime, parseTrustedHeader } from "./header.ts";
-import { parseAddress } from "./keys.ts";
+import { isValidSignature, parseAddress } from "./keys.ts";
 import type { Ledger } from "./ledger.ts";
 import { HEADER_SLOTS, type Update } from "./socket.ts";
 import { buildCommitmentKey } from "./state.ts";

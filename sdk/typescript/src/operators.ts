@@ -6,10 +6,10 @@
 import { concatBytes, randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 import { computeHash, decodeWhole, encodeBytes, encodeString, encodeUint } from "./codec.ts";
-import { isValidSignature } from "./ed25519.ts";
 import type { Endpoint } from "./endpoint.ts";
 import { InvalidProofError } from "./errors.ts";
 import { parseFeeClass } from "./fee.ts";
+import { isValidSignature } from "./keys.ts";
 import { Memo } from "./memo.ts";
 import { computePathRoot, hashLeaf, readPath } from "./merkle.ts";
 import { getSlot, type LedgerConfig, mapOperatorKeys, type Network } from "./network.ts";
@@ -194,9 +194,19 @@ export class Operators {
 
   /** Returns the latest time at which a quorum of operators, that of gateway included, had no block of ledgerId above height, or NO_TIME. */
   findStallTime(gateway: Endpoint, ledgerId: string, height: bigint, relayed: unknown): number {
-    const stalled = this.#verifyConfirmations(relayed, EMPTY_BATCH_ROOT)
-      .filter(({ tips }) => (tips.find((tip) => tip.ledgerId === ledgerId)?.height ?? Infinity) <= height)
-      .sort((first, second) => second.timeMs - first.timeMs);
-    return stalled.find((_, index) => this.#isQuorum(gateway, stalled.slice(0, index + 1)))?.timeMs ?? NO_TIME;
+    return this.#findSignedTime(gateway, relayed, (tip) => tip.ledgerId === ledgerId && tip.height <= height);
+  }
+
+  /** Reports whether a quorum of operators, that of gateway included, has just signed that ledgerId is halted at height. */
+  confirmHalt(gateway: Endpoint, ledgerId: string, height: bigint, relayed: unknown): boolean {
+    const signedTime = this.#findSignedTime(gateway, relayed, (tip) => tip.ledgerId === ledgerId && tip.height === height && !tip.validatorsHash);
+    return Math.abs(Date.now() - signedTime) <= MAX_SIGNING_AGE_MS;
+  }
+
+  /** Returns the latest time since which a quorum has signed a matching tip without a challenge, or NO_TIME. */
+  #findSignedTime(gateway: Endpoint, relayed: unknown, isMatch: (tip: Tip) => boolean): number {
+    const matching = this.#verifyConfirmations(relayed, EMPTY_BATCH_ROOT).filter(({ tips }) => tips.some(isMatch));
+    matching.sort((first, second) => second.timeMs - first.timeMs);
+    return matching.find((_, index) => this.#isQuorum(gateway, matching.slice(0, index + 1)))?.timeMs ?? NO_TIME;
   }
 }

@@ -3,8 +3,7 @@
 import { concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 import { computeHash, encodeString, encodeUint, requireValid } from "./codec.ts";
-import { isValidSignature } from "./ed25519.ts";
-import { parseAddress } from "./keys.ts";
+import { isValidSignature, parseAddress } from "./keys.ts";
 import type { LedgerConfig } from "./network.ts";
 import { type Fields, parseBytes, parseFields, parseList, parseUint } from "./transport.ts";
 import type { ValidatorSet } from "./validators.ts";

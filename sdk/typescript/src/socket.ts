@@ -2,7 +2,7 @@
 // allows only six HTTP/1.1 requests per origin.
 
 import { requireValid } from "./codec.ts";
-import { toError } from "./errors.ts";
+import { toError, UnknownFieldError } from "./errors.ts";
 import { onAbort, sleep } from "./timers.ts";
 import { convertFailure, type Fields, MAX_RESPONSE_SIZE, parseBytes, parseFields, parseJson, parseList } from "./transport.ts";
 
@@ -13,7 +13,7 @@ const SILENCE_TIMEOUT_MS = 10_000;
 /** Exceeds the number of states that a watch can report, with some evidence. */
 const MAX_UNREAD_RESPONSES = 32;
 const HEADER_SLOT_COUNT = 8;
-/** The close code with which a gateway answers a request that has a field of a later release. Over HTTP it ignores those. */
+/** The close code with which a gateway answers a request that it cannot decode. */
 const CLOSE_INVALID_PAYLOAD = 1007;
 
 /** The key under which an update has the headers that its proof can name by index. No JSON from a gateway can set it. */
@@ -29,7 +29,7 @@ export type WebSocketClass = new (url: string) => {
   close(): void;
 };
 
-/** The socket did not open, for which the WebSocket API reveals no reason, or it cannot carry the requests of this client. */
+/** The socket did not open. The WebSocket API does not reveal why. */
 export class NoSocketError extends Error {}
 
 interface PendingRequest {
@@ -39,8 +39,6 @@ interface PendingRequest {
 
 /** One connection, which multiplexes requests until it is closed. */
 export class WalletSocket {
-  /** Whether the gateway has closed the socket because it could not decode a request. */
-  isIncompatible = false;
   readonly #socket: InstanceType<WebSocketClass>;
   readonly #requests = new Map<number, PendingRequest>();
   /** The messages that wait for the socket to open. It is undefined from then on. */
@@ -67,8 +65,8 @@ export class WalletSocket {
     this.#socket.addEventListener("message", ({ data }) => this.#deliverResponse(data));
     for (const type of ["close", "error"] as const) {
       this.#socket.addEventListener(type, (event?: { code?: number }) => {
-        this.isIncompatible ||= event?.code === CLOSE_INVALID_PAYLOAD;
-        this.#close(this.#unsent || this.isIncompatible ? new NoSocketError("the socket is not usable") : new Error("the socket was closed"));
+        if (event?.code === CLOSE_INVALID_PAYLOAD) this.#close(new UnknownFieldError("the gateway cannot decode a request"));
+        else this.#close(this.#unsent ? new NoSocketError("the socket did not open") : new Error("the socket was closed"));
       });
     }
   }

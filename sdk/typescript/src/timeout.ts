@@ -31,14 +31,21 @@ function requireUnavailable(error: unknown): undefined {
  * verified. The slot number alone would include every slot that the ledger has ever skipped.
  */
 export async function estimateTip(source: Ledger, destination: Ledger, signal?: AbortSignal): Promise<{ height: bigint; value?: Denom[] }> {
-  const tip = (await destination.getRelayedTip(signal)) ?? (await destination.getTip({ signal, hasFallback: true }).catch(requireUnavailable));
+  const relayed = await destination.getRelayedTip(signal);
+  // The operators' signatures of a halt have shown that the clock is right.
+  if (relayed?.haltTime) return { height: addSlots(destination, relayed.height, relayed.haltTime, Date.now()) };
+  const tip = relayed ?? (await destination.getTip({ signal, hasFallback: true }).catch(requireUnavailable));
   if (tip) return tip;
   const update = await findLatestClientUpdate(source, signal).catch(requireUnavailable);
   if (!update) return destination.getSigningTip(undefined, signal);
-  const findSlot = (timeMs: number) => BigInt(getSlot(destination.config, timeMs));
   // A clock that is behind would shorten the timeout.
-  const slot = findSlot(Math.max(Date.now(), update.tipTimeMs));
-  return { height: selectMin(slot, update.clientHeight + slot - selectMin(slot, findSlot(update.timeMs))) };
+  return { height: addSlots(destination, update.clientHeight, update.timeMs, Math.max(Date.now(), update.tipTimeMs)) };
+}
+
+/** Returns the highest height that ledger can have at nowMs, if it had height at blockTimeMs. */
+function addSlots({ config }: Ledger, height: bigint, blockTimeMs: number, nowMs: number): bigint {
+  const slot = BigInt(getSlot(config, nowMs));
+  return selectMin(slot, height + slot - selectMin(slot, BigInt(getSlot(config, blockTimeMs))));
 }
 
 /** The source counts MAX_TIMEOUT_MS from its light client's height, so a timeout near that is shorter by the client's lag. */

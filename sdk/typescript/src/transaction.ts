@@ -3,9 +3,9 @@
 import { concatBytes, randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 import { ADDRESS_SIZE, computeHash, decodeWhole, encodeAmount, encodeString, encodeUint, PUBLIC_KEY_SIZE, Reader, requireValid, SIGNATURE_SIZE } from "./codec.ts";
-import { isValidSignature } from "./ed25519.ts";
 import { RejectionError, toError } from "./errors.ts";
-import { formatAddress, getAddress, parseAddress, type Signer } from "./keys.ts";
+import { formatAddress, getAddress, isValidSignature, parseAddress, type Signer } from "./keys.ts";
+import { Memo } from "./memo.ts";
 import { type Network, selectRoute } from "./network.ts";
 import { derivePaymentId, OPERATION_CANCEL, PAYMENT_ID_SIZE, type PaymentContent } from "./payment-id.ts";
 import { checkUnusual, type UnusualOptions } from "./unusual.ts";
@@ -18,6 +18,10 @@ const NONCE_SIZE = 16;
 const MAX_MEMO_SIZE = 256;
 /** A k-of-n account has its threshold here. */
 const SINGLE_KEY_MARKER = 0;
+const MAX_CACHED_SIGNATURES = 16_384;
+
+/** Signing, submitting and each query decode the same transaction. The key is its ID and its signature. */
+const signatureChecks = new Memo<{ isValid: boolean }>(MAX_CACHED_SIGNATURES);
 
 interface Envelope extends UnusualOptions {
   /** The ledger that pays. */
@@ -129,7 +133,9 @@ function requireField(isValid: boolean, message: string): void {
 export function decodeTransaction(network: Network, encoded: Uint8Array): SignedTransaction {
   const signedBytes = encoded.subarray(0, -SIGNATURE_SIZE);
   const { ledgerId, publicKey, networkId, sequence, paymentId, content, validUntilHeight } = readSignedFields(new Reader(signedBytes), network);
-  if (!isValidSignature(publicKey, signedBytes, encoded.subarray(-SIGNATURE_SIZE))) {
+  const signature = encoded.subarray(-SIGNATURE_SIZE);
+  const id = hex.encode(computeHash(signedBytes));
+  if (!signatureChecks.getOrCompute(id + hex.encode(signature), () => ({ isValid: isValidSignature(publicKey, signedBytes, signature) })).isValid) {
     throw new RejectionError("invalid_signature", "the signature does not match the transaction");
   }
   const [source] = selectRoute(network.ledgers, ledgerId);
@@ -140,7 +146,7 @@ export function decodeTransaction(network: Network, encoded: Uint8Array): Signed
   const lowerBounds = [1n, sequence?.validFromHeight ?? 0n, validUntilHeight - windowBlocks];
   const firstValidHeight = lowerBounds.reduce((first, second) => (second > first ? second : first));
   const sender = getAddress(ledgerId, publicKey);
-  const decoded = { id: hex.encode(computeHash(signedBytes)), ledgerId, sender, firstValidHeight, validUntilHeight, encoded };
+  const decoded = { id, ledgerId, sender, firstValidHeight, validUntilHeight, encoded };
   return { ...decoded, ...(sequence && { sequence: { sender, number: sequence.number } }), ...(paymentId && { paymentId }), ...(content && { content }) };
 }
 

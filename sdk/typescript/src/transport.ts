@@ -3,7 +3,7 @@
 import { concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { base64 } from "@scure/base";
 import { requireValid } from "./codec.ts";
-import { LagError, OverloadError, sanitizeText, UpstreamFailedError } from "./errors.ts";
+import { LagError, OverloadError, sanitizeText, UnknownFieldError, UpstreamFailedError } from "./errors.ts";
 import { onAbort, runWithTimeout } from "./timers.ts";
 
 export const REQUEST_TIMEOUT_MS = 5000;
@@ -55,7 +55,11 @@ export function parseJson(text: string): Fields {
 export function convertFailure({ code, message }: Fields): Error {
   const text = `${sanitizeText(code)}: ${sanitizeText(message)}`;
   if (code === "resource_exhausted") return new OverloadError(text);
-  return code === "unavailable" ? new LagError(text) : new Error(text);
+  return code === "unavailable" ? new LagError(text) : convertRefusal(text);
+}
+
+function convertRefusal(text: string): Error {
+  return /invalid_argument.*unknown field/.test(text) ? new UnknownFieldError(text) : new Error(text);
 }
 
 export interface RequestOptions {
@@ -120,7 +124,7 @@ class Exchange {
     }
     if (status === STATUS_TOO_MANY_REQUESTS) return new OverloadError(message);
     if (this.#response?.headers.has("Proofrelay-Upstream-Failed")) return new UpstreamFailedError(`${message}; an upstream endpoint has failed`);
-    return status === STATUS_UNAVAILABLE ? new LagError(message) : new Error(message);
+    return status === STATUS_UNAVAILABLE ? new LagError(message) : convertRefusal(message);
   }
 
   close(): void {

@@ -69,21 +69,27 @@ await test("an online client keeps one socket, replaces a silent one, and closes
   });
 });
 
-await test("a wait continues over HTTP if a gateway cannot decode its request on the socket", async (context) => {
-  class ClosingSocket extends createFakeSockets(() => Promise.resolve(undefined)).WebSocket {
-    override send(): void {
-      (this as unknown as EventTarget).dispatchEvent(Object.assign(new Event("close"), { code: 1007 }));
+for (const transport of ["the socket", "HTTP"]) {
+  await test(`a watch is repeated without the field that a gateway of release 0.3.0 refuses, over ${transport}`, async (context) => {
+    const controller = new AbortController();
+    const isRefused = (request: string) => {
+      if (!request.includes("explainAfterMs")) controller.abort("accepted");
+      return !controller.signal.aborted;
+    };
+    class OldSocket extends createFakeSockets(() => Promise.resolve(undefined)).WebSocket {
+      override send(data: string): void {
+        if (isRefused(data)) (this as unknown as EventTarget).dispatchEvent(Object.assign(new Event("close"), { code: 1007 }));
+      }
     }
-  }
-  const controller = new AbortController();
-  const abortWithUrl: typeof fetch = (url) => {
-    controller.abort(url);
-    return Promise.reject(new TypeError("fetch failed"));
-  };
-  const client = new Client(network, { WebSocket: ClosingSocket, fetch: abortWithUrl });
-  const onFailure = (error: Error) => controller.abort(error);
-  await runOnMockClock(context, {}, () => assert.rejects(client.wait({ ledgerId: "kestrel", id: "0".repeat(64) }, { signal: controller.signal, onFailure }), /WatchTransaction$/));
-});
+    const respond: typeof fetch = (_, options) => {
+      const message = isRefused(Buffer.from(options?.body as Uint8Array).toString()) && 'unknown field "explainAfterMs"';
+      return Promise.resolve(Response.json({ code: "invalid_argument", message }, { status: 400 }));
+    };
+    const client = new Client(network, { fetch: respond, WebSocket: transport === "HTTP" ? undefined : OldSocket });
+    const options = { signal: controller.signal, onFailure: (error: Error) => controller.abort(error) };
+    await runOnMockClock(context, {}, () => assert.rejects(client.wait({ ledgerId: "kestrel", id: "0".repeat(64) }, options), /^accepted$/));
+  });
+}
 
 for (const [name, respond, maxRequestCount, maxGapMs] of [
   ["queries back off while connections are closed", () => Promise.reject(new TypeError("fetch failed")), 2 * 45, 34_000],

@@ -27,10 +27,16 @@ const rate = Number(values.rate);
 const transferCount = rate * Number(values.seconds);
 
 let socketCount = 0;
+let requestCount = 0;
 class CountedSocket extends WebSocket {
   constructor(url: string) {
     super(url);
     socketCount++;
+  }
+
+  override send(data: string): void {
+    requestCount++;
+    super.send(data);
   }
 }
 const client = new Client(parseNetwork(readFileSync(join(directory, "network.toml"), "utf8")), { WebSocket: CountedSocket });
@@ -71,5 +77,6 @@ assert.equal((await client.getBalances(request.receiver)).amounts.get("kestrel/u
 const formatQuantile = (quantile: number) => (latencies[Math.ceil(quantile * latencies.length) - 1] / 1000).toFixed(1);
 console.log(
   `${mode}: ${transferCount} transfers at ${rate}/s, p50 ${formatQuantile(0.5)} s, p99 ${formatQuantile(0.99)} s,`,
-  `${((user + system) / 1000 / transferCount).toFixed(2)} ms CPU per transfer, ${socketCount} sockets, ${Math.round(process.resourceUsage().maxRSS / 1024)} MB`,
+  `${((user + system) / 1000 / transferCount).toFixed(2)} ms CPU and ${(requestCount / transferCount).toFixed(2)} socket requests per transfer,`,
+  `${socketCount} sockets, ${Math.round(process.resourceUsage().maxRSS / 1024)} MB`,
 );

@@ -4,10 +4,10 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { ics23, tendermintSpec, verifyMembership, verifyNonMembership } from "@confio/ics23";
 import { concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
-import { hex } from "@scure/base";
+import { base64, hex } from "@scure/base";
 import vectors from "../../../docs/test-vectors.json" with { type: "json" };
 import version1Vectors from "../../../internal/ledger/testdata/release-0.1.0-vectors.json" with { type: "json" };
-import { encodeBytes, encodeString } from "../src/codec.ts";
+import { computeHash, encodeBytes, encodeString, encodeUint } from "../src/codec.ts";
 import { decodeHeader, type Header, verifyHeader } from "../src/header.ts";
 import * as sdk from "../src/index.ts";
 import { formatAddress, parseAddress } from "../src/keys.ts";
@@ -247,6 +247,45 @@ await test("balances and denoms verify, and no changed byte does", () => {
   assert.deepEqual([...verifyBalances(root, address, proof).values()], balance.balances.map(({ amount }) => BigInt(amount)));
   assert.throws(() => verifyBalances(root, address.with(0, address[0] ^ 0x80), proof), /balances_root/);
   for (const mutated of listMutations(proof)) assert.throws(() => verifyBalances(root, address, mutated), sdk.InvalidProofError);
+});
+
+await test("a relayed tip or halt serves for signing only with another operator's recent signature of it", async (context) => {
+  const nowMs = kestrel.genesisTimeMs + 3_600_000;
+  context.mock.timers.enable({ apis: ["Date"], now: nowMs });
+  const gateways = ["http://first.invalid", "http://second.invalid"];
+  const operators = gateways.map(() => sdk.createSigner(sdk.generateSeed()));
+  const gatewayKeys = gateways.map((url, index) => ({ url, publicKey: hex.encode(operators[index].publicKey) }));
+  const convertHex = (text: string) => base64.encode(hex.decode(text));
+  const parameters = hex.decode(vectors.parameters_proof.value);
+  const current = { timeMs: nowMs, height: 1n, activationHeight: 1n, validatorsHash: computeHash(), parametersHash: computeHash(parameters), isOwnKey: false };
+  const halted = { ...current, activationHeight: 0n, validatorsHash: new Uint8Array(), parametersHash: new Uint8Array() };
+  const tip = { ledgerId: "kestrel", height: "1", activationHeight: "1", nextValidatorsHash: base64.encode(current.validatorsHash), parameters: base64.encode(parameters) };
+  const lastTip = { ...tip, header: convertHex(vectors.source_block.header), parametersProof: convertHex(vectors.parameters_proof.proof) };
+  const canSign = async (answer: object, signed: typeof current, feeOption: { fee?: bigint } = { fee: 3n }) => {
+    let requestCount = 0;
+    const respond: typeof fetch = async (url) => {
+      if (requestCount++ > 0) return new Response(null, { status: 500 });
+      const operator = operators[Number((url as string).startsWith(gateways[0]) !== signed.isOwnKey)];
+      const fields = [encodeUint(signed.height), encodeUint(signed.activationHeight), encodeBytes(signed.validatorsHash), encodeBytes(signed.parametersHash)];
+      const prefix = [utf8ToBytes("PRO2"), hex.decode(kestrel.networkId), computeHash(), encodeUint(BigInt(signed.timeMs)), Uint8Array.of(1), encodeString("kestrel")];
+      const signature = base64.encode(await operator.sign(Uint8Array.from(concatBytes(...prefix, ...fields, Uint8Array.of(0)))));
+      const hashes = { nextValidatorsHash: base64.encode(signed.validatorsHash), parametersHash: base64.encode(signed.parametersHash) };
+      const tips = [{ ledgerId: "kestrel", height: String(signed.height), activationHeight: String(signed.activationHeight), ...hashes }];
+      return Response.json({ ...answer, confirmations: [{ publicKey: base64.encode(operator.publicKey), timeMs: String(signed.timeMs), tips, signature }] });
+    };
+    const client = new sdk.Client({ ...network, gateways, gatewayKeys }, { fetch: respond });
+    return client.signSend(signer, { ...payment, receiver: vectors.transfer.sender, fee: feeOption.fee }).then(() => true, () => false);
+  };
+  for (const [answer, signed] of [[{ tips: [tip] }, current], [{ haltedTips: [lastTip] }, halted]] as const) {
+    assert.ok(await canSign(answer, signed));
+    const otherHash = computeHash(Uint8Array.of(1));
+    for (const change of [{ timeMs: nowMs - 5001 }, { timeMs: nowMs + 5001 }, { height: 3n }, { validatorsHash: otherHash }, { isOwnKey: true }]) {
+      assert.ok(!(await canSign(answer, { ...signed, ...change })), Object.keys(change)[0]);
+    }
+  }
+  assert.ok(!(await canSign({ tips: [tip] }, { ...current, parametersHash: computeHash() })), "the parameters are forged");
+  assert.ok(!(await canSign({ tips: [{ ...tip, height: "3" }] }, current)), "the height is forged");
+  assert.ok(!(await canSign({ haltedTips: [lastTip] }, halted, {})), "an unconfirmed header raised the default fee");
 });
 
 await test("amounts are formatted without rounding", () => {
