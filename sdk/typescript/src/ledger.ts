@@ -122,6 +122,13 @@ export class Ledger {
     return (await this.getCurrentSet(endpoint, signal)).exceedsThirds(1n, publicKeys);
   }
 
+  /** Is includesHonestValidator for a set that a quorum named up to maxAgeMs ago. It asks only gateway, and decides no result. */
+  async includesRecentValidator(gateway: Endpoint, publicKeys: string[], maxAgeMs: number, signal?: AbortSignal): Promise<boolean> {
+    if (!this.#claims.findConfirmed(Date.now(), maxAgeMs)) await this.operators?.confirmThroughGateway(gateway);
+    const recent = this.#claims.findConfirmed(Date.now(), maxAgeMs);
+    return !!recent && (await this.#setDownloader.resolveSet(gateway, recent.validatorsHash, signal)).exceedsThirds(1n, publicKeys);
+  }
+
   /** Returns the members of the set of confirmCurrentSet. Unknown set changes are downloaded from endpoint. */
   async getCurrentSet(endpoint: Endpoint, signal?: AbortSignal): Promise<ValidatorSet> {
     let current = this.#claims.findConfirmed(Date.now());

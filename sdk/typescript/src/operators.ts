@@ -9,6 +9,7 @@ import { computeHash, decodeWhole, encodeBytes, encodeString, encodeUint } from 
 import type { Endpoint } from "./endpoint.ts";
 import { InvalidProofError } from "./errors.ts";
 import { parseFeeClass } from "./fee.ts";
+import type { Header } from "./header.ts";
 import { isValidSignature } from "./keys.ts";
 import { Memo } from "./memo.ts";
 import { computePathRoot, hashLeaf, readPath } from "./merkle.ts";
@@ -201,6 +202,12 @@ export class Operators {
   confirmHalt(gateway: Endpoint, ledgerId: string, height: bigint, relayed: unknown): boolean {
     const signedTime = this.#findSignedTime(gateway, relayed, (tip) => tip.ledgerId === ledgerId && tip.height === height && !tip.validatorsHash);
     return Math.abs(Date.now() - signedTime) <= MAX_SIGNING_AGE_MS;
+  }
+
+  /** Returns the latest time at which a quorum of operators named the signers of header as current or reported a halt at it, or NO_TIME. */
+  findSignersTime(gateway: Endpoint, ledgerId: string, { height, validatorsHash }: Header, relayed: unknown): number {
+    const namesSigners = (tip: Tip) => (tip.validatorsHash ? tip.validatorsHash === validatorsHash && tip.height <= height : tip.height === height);
+    return this.#findSignedTime(gateway, relayed, (tip) => tip.ledgerId === ledgerId && namesSigners(tip));
   }
 
   /** Returns the latest time since which a quorum has signed a matching tip without a challenge, or NO_TIME. */

@@ -75,10 +75,10 @@ export class ClaimTracker {
     return isSuperseded || height < (this.#changeHeights.get(validatorsHash) ?? 1n);
   }
 
-  /** Returns the newest set that a quorum has claimed within CONFIRMATION_LIFETIME_MS, with a height that an honest party has reached. */
-  findConfirmed(nowMs: number): Claim | undefined {
+  /** Returns the newest set that a quorum has claimed within maxAgeMs, with a height that an honest party has reached. */
+  findConfirmed(nowMs: number, maxAgeMs = CONFIRMATION_LIFETIME_MS): Claim | undefined {
     const counted = [...this.#claims.values()]
-      .filter((claim) => Math.abs(nowMs - claim.requestTimeMs) <= CONFIRMATION_LIFETIME_MS && !this.isOutdated(claim))
+      .filter((claim) => Math.abs(nowMs - claim.requestTimeMs) <= maxAgeMs && !this.isOutdated(claim))
       .sort((first, second) => Number(second.height - first.height));
     const lowest = counted.find(({ validatorsHash }, index) => {
       const agreeing = counted.slice(0, index + 1).filter((claim) => claim.validatorsHash === validatorsHash);

@@ -10,12 +10,19 @@ import type { PacketLocation } from "./transfer-proof.ts";
 import { type Fields, parseBytes } from "./transport.ts";
 import { NO_TIME } from "./wait-schedule.ts";
 
-/** Throws if the header of evidence is forged. Retired keys can sign that header, which costs only time. */
+/** How recently a quorum must have named the signers of evidence. It bounds the delay that a gateway can cause with retired keys. */
+const MAX_SET_AGE_MS = 600_000;
+
+/** Throws if the header of evidence has invalid signatures. Without hasRecentSigners, retired keys may have made them. */
 export async function verifyEvidence(ledger: Ledger, gateway: Endpoint, evidence: Fields, signal: AbortSignal) {
+  const { id, operators } = ledger;
   const header = parseTrustedHeader(evidence.header);
-  await ledger.verifySignatures(gateway, header, signal);
-  const signedTime = ledger.operators?.findStallTime(gateway, ledger.id, header.height, evidence.confirmations) ?? NO_TIME;
-  return { header, blockTime: getCommitTime(header), signedTime };
+  const voters = await ledger.verifySignatures(gateway, header, signal);
+  const signedTime = operators?.findStallTime(gateway, id, header.height, evidence.confirmations) ?? NO_TIME;
+  // Nobody claims a current set for a halted ledger, so the confirmations of the evidence count too.
+  const signersTime = operators?.findSignersTime(gateway, id, header, evidence.confirmations) ?? NO_TIME;
+  const hasRecentSigners = Math.abs(Date.now() - signersTime) < MAX_SET_AGE_MS || (await ledger.includesRecentValidator(gateway, voters, MAX_SET_AGE_MS, signal));
+  return { header, hasRecentSigners, blockTime: getCommitTime(header), signedTime };
 }
 
 /** Reports whether evidence proves that no block of the destination up to header has credited the batch. It throws for an invalid proof. */

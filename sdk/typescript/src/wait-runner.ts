@@ -1,7 +1,7 @@
 // Connects the state machine of wait-rule.ts to timers and to the requests of one wait.
 
 import type { Endpoint } from "./endpoint.ts";
-import { hasCause, isOutOfRange, OverloadError, toError, UnavailableError } from "./errors.ts";
+import { hasCause, isOutOfRange, OverloadError, toError, UnavailableError, UntrustedSetError } from "./errors.ts";
 import { CANCELLATION, onAbort } from "./timers.ts";
 import { type FailureKind, type Occurrence, type Role, WaitRule } from "./wait-rule.ts";
 import { isLaterStage, OVERDUE_DELAY_MS, type Stage, type WaitConfig } from "./wait-schedule.ts";
@@ -200,8 +200,8 @@ export class WaitRunner<Status> {
 }
 
 function classifyFailure(error: unknown, { isGateway }: Endpoint): FailureKind {
-  // That the deciding blocks are pruned is a claim too, which only a query can confirm.
-  if (error instanceof UnprovenError || isOutOfRange(error)) return "unproven";
+  // An error that no retry ends must lead to a query too, since only that can end the wait with it.
+  if (error instanceof UnprovenError || error instanceof UntrustedSetError || isOutOfRange(error)) return "unproven";
   // A watch at a gateway asks a quorum only to confirm a proof.
   if (isGateway && error instanceof UnavailableError) return "unconfirmed";
   return hasCause(error, OverloadError) ? "overload" : "failure";

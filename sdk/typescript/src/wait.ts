@@ -255,11 +255,11 @@ export class Waiter implements WaitRequests<Status> {
     const packet = stage === "credit" ? this.#lookup.location : undefined;
     const isOrderedTooLong = packet && Date.now() - this.#lookup.includedTime > MAX_ORDERED_EVIDENCE_AGE_MS && readBatchHeader(new Reader(packet.batchHeader)).isOrdered;
     if (evidence.ledgerId !== ledger.id || !evidence.header || isOrderedTooLong) return;
-    const { header, ...times } = await verifyEvidence(ledger, gateway, evidence, signal);
+    const { header, hasRecentSigners, ...times } = await verifyEvidence(ledger, gateway, evidence, signal);
     if (stage !== this.#getStage()) return;
     const provesAbsence = !!packet && (!!this.#status.declined || provesNoCredit(header, packet, evidence));
     if (!this.#isPastLastHeight(header.height)) {
-      reportEvent({ kind: "evidence", ...times, provesAbsence });
+      if (hasRecentSigners) reportEvent({ kind: "evidence", ...times, provesAbsence });
     } else if (provesAbsence && (await ledger.authenticateHeader(gateway, header, signal).then(() => true, () => false)) && !signal.aborted) {
       this.#isRefundable = true;
       reportStatus(this.#status);

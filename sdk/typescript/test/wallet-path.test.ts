@@ -9,6 +9,7 @@ import { getCommitTime, parseTrustedHeader } from "../src/header.ts";
 import * as sdk from "../src/index.ts";
 import { sleep } from "../src/timers.ts";
 import { callStream, callUnary, type Fields, parseFields, parseList } from "../src/transport.ts";
+import { ClaimTracker } from "../src/trust.ts";
 import { runOnMockClock } from "./clock.ts";
 import { createFakeSockets } from "./faults.ts";
 import { startDevnet } from "./harness.ts";
@@ -70,15 +71,17 @@ await test("the wallet path on a devnet", { timeout: 600_000 }, async (context) 
   await context.test("neither a replayed receipt nor an unpinned key confirms a result", async () => {
     const signed = await client.signTransfer(alice, payment);
     const receipts: Partial<Record<"tips" | "update", unknown>> = {};
-    const replayFirstReceipts = (response: Fields) => {
+    const interceptReceipts = (isReplaying: boolean) => (response: Fields) => {
       for (const field of ["tips", "update"] as const) {
         const holder = parseFields(response[field]);
-        if (holder.receipt) holder.receipt = receipts[field] ??= holder.receipt;
+        if (holder.receipt && isReplaying) holder.receipt = receipts[field];
+        else if (holder.receipt) receipts[field] = holder.receipt;
       }
     };
-    await createConfinedWallet(replayFirstReceipts).wallet.submitAndWait(signed, { signal });
+    await createConfinedWallet(interceptReceipts(false)).wallet.submitAndWait(signed, { signal });
+    assert.ok(receipts.tips);
     const gatewayKeys = network.gatewayKeys?.map(({ url }) => ({ url, publicKey: hex.encode(sdk.createSigner(sdk.generateSeed()).publicKey) }));
-    for (const { wallet, requests } of [createConfinedWallet(replayFirstReceipts), createConfinedWallet(undefined, { ...network, gatewayKeys })]) {
+    for (const { wallet, requests } of [createConfinedWallet(interceptReceipts(true)), createConfinedWallet(undefined, { ...network, gatewayKeys })]) {
       const controller = new AbortController();
       const onFailure = (error: Error) => {
         if (error instanceof sdk.UnavailableError) controller.abort(error);
@@ -125,15 +128,28 @@ await test("the wallet path on a devnet", { timeout: 600_000 }, async (context) 
         return Promise.resolve(watch ? { hasMore: true, update: { ...explanation, proof, evidence } } : getTips ? { tips } : undefined);
       });
       const wallet = new sdk.Client(network, { WebSocket: sockets.WebSocket, fetch: refuseRequest, useValidators: false });
-      return runOnMockClock(subtest, { startTime, tickMs: 10 }, () => wallet.wait(reference, { signal: controller.signal }).then(() => NaN, Number));
+      return runOnMockClock(subtest, { startTime, tickMs: 10 }, async () => {
+        // This confirms the validator sets of both ledgers, as signing does.
+        await wallet.getDenoms("kestrel");
+        return wallet.wait(reference, { signal: controller.signal }).then(() => NaN, Number);
+      });
     };
     const delays = {
       genuine: await measureProbeDelay(genuine),
       withoutProof: await measureProbeDelay({ ...genuine, receiptProof: undefined }),
-      forged: await measureProbeDelay({ ...genuine, receiptProof: genuine.receiveStateProof }),
+      forged: await measureProbeDelay({ ...genuine, receiptProof: parseFields(parseList(tips.tips, 2)[1]).parametersProof }),
     };
     // Evidence lasts until 750 ms after the next slot, plus the jitter. A forgery ends the watch at once.
     assert.ok(delays.genuine > 1490 && delays.withoutProof < 1000 && delays.forged < 100, JSON.stringify(delays));
+
+    // eslint-disable-next-line @typescript-eslint/unbound-method -- It is called with its receiver.
+    const { findConfirmed } = ClaimTracker.prototype;
+    // Results still get their confirmation, but for evidence the claims are 11 minutes old.
+    subtest.mock.method(ClaimTracker.prototype, "findConfirmed", function (this: ClaimTracker, nowMs: number, maxAgeMs?: number) {
+      return findConfirmed.call(this, maxAgeMs ? nowMs + 660_000 : nowMs, maxAgeMs);
+    });
+    const unconfirmedDelay = await measureProbeDelay({ ...genuine, confirmations: undefined });
+    assert.ok(unconfirmedDelay < 1000, `the evidence of an unconfirmed set delayed the probe by ${unconfirmedDelay} ms`);
   });
 
   await context.test("the bulk calls keep the order of their arguments", async () => {
