@@ -51,8 +51,8 @@ type history struct {
 // provenAnchor is an anchor with the state proofs of its values.
 type provenAnchor struct {
 	*archive.Anchor
-	accumulator provenValue
-	fetchTime   bootclock.Time
+	accumulator, seal StateProof
+	fetchTime         bootclock.Time
 }
 
 // getAnchor returns an anchor at height or above, or the latest one if the ledger has not reached height.
@@ -62,6 +62,11 @@ func (l *Ledger) getAnchor(ctx context.Context, height uint64) (*provenAnchor, e
 	if cached != nil && height <= cached.Header.Height() && (!cached.IsBeforeAccumulator(height) || !cached.fetchTime.Before(getReuseCutoff())) {
 		return cached, nil
 	}
+	return l.fetchAnchor(ctx, height)
+}
+
+// fetchAnchor is getAnchor without the cache.
+func (l *Ledger) fetchAnchor(ctx context.Context, height uint64) (*provenAnchor, error) {
 	anchor := &provenAnchor{fetchTime: bootclock.Now()}
 	current, err := l.confirmSigningState(ctx, getReuseCutoff())
 	if err == nil && current.Height < height {
@@ -85,10 +90,15 @@ func (l *Ledger) getAnchor(ctx context.Context, height uint64) (*provenAnchor, e
 			}
 			return answer, err
 		})
-		if slices.Equal(key, protocol.BuildBlockAccumulatorKey()) {
-			anchor.accumulator = entry.value
+		if err != nil {
+			return nil, nil, err
 		}
-		return entry.header, entry.value.encoded, err
+		proof := &anchor.seal
+		if slices.Equal(key, protocol.BuildBlockAccumulatorKey()) {
+			proof = &anchor.accumulator
+		}
+		*proof = StateProof{Header: entry.header.Encode(), Value: entry.value.encoded, Proof: entry.value.proof}
+		return entry.header, entry.value.encoded, nil
 	})
 	if err != nil {
 		return nil, err
@@ -104,10 +114,7 @@ func (l *Ledger) verifyPastHeader(ctx context.Context, endpoint *Endpoint, encod
 	if !isUntrusted(signatureErr) {
 		return header, signatureErr
 	}
-	header, err := lightclient.DecodeHeader(encoded)
-	if err == nil {
-		err = header.VerifyContent(l.identity)
-	}
+	header, err := decodeBoundHeader(l.identity, encoded)
 	if err != nil {
 		return nil, err
 	}

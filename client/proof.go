@@ -3,6 +3,7 @@ package client
 import (
 	"fmt"
 	"net/http"
+	"slices"
 
 	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/lightclient"
@@ -14,6 +15,8 @@ const (
 	proofFileFormat = "PRF1"
 	// paymentProofFileFormat adds Proof.Record at the end.
 	paymentProofFileFormat = "PRF2"
+	// anchoredProofFileFormat adds both anchors, and then an optional Proof.Record.
+	anchoredProofFileFormat = "PRF3"
 )
 
 // MaxProofFileSize bounds an encoded Proof. Without set changes, one has less than 10 kB with 21 validators.
@@ -27,15 +30,19 @@ type Proof struct {
 	// Record, if not nil, shows under Transfer.Header which payment ID the transaction used.
 	Record *protocol.EntryProof
 	// SourceChanges and DestinationChanges are the encoded headers of all validator set changes of each ledger,
-	// up to its last header in Transfer.
+	// up to its last signed header.
 	SourceChanges      [][]byte
 	DestinationChanges [][]byte
+	// SourceAnchor and DestinationAnchor are nil unless Transfer has a header of that ledger without votes.
+	SourceAnchor, DestinationAnchor *ProofAnchor
 }
 
 // Encode returns the contents of a proof file.
 func (p *Proof) Encode() []byte {
 	format := proofFileFormat
-	if p.Record != nil {
+	if p.SourceAnchor != nil || p.DestinationAnchor != nil {
+		format = anchoredProofFileFormat
+	} else if p.Record != nil {
 		format = paymentProofFileFormat
 	}
 	buffer := protocol.AppendBytes(protocol.AppendBytes([]byte(format), p.LedgerID), p.Transfer.Encode())
@@ -44,6 +51,9 @@ func (p *Proof) Encode() []byte {
 		for _, change := range changes {
 			buffer = protocol.AppendBytes(buffer, change)
 		}
+	}
+	if format == anchoredProofFileFormat {
+		buffer = protocol.AppendBool(appendAnchor(appendAnchor(buffer, p.SourceAnchor), p.DestinationAnchor), p.Record != nil)
 	}
 	if p.Record != nil {
 		buffer = protocol.AppendEntryProof(buffer, *p.Record)
@@ -55,8 +65,8 @@ func (p *Proof) Encode() []byte {
 func DecodeProof(encoded []byte) (*Proof, error) {
 	reader := protocol.NewReader(encoded)
 	format := string(reader.ReadFixed("format", len(proofFileFormat)))
-	if format != proofFileFormat && format != paymentProofFileFormat {
-		reader.Failf("format", "proof file starts with %q, expected %q or %q", format, proofFileFormat, paymentProofFileFormat)
+	if format != proofFileFormat && format != paymentProofFileFormat && format != anchoredProofFileFormat {
+		reader.Failf("format", "proof file starts with %q, expected %q to %q", format, proofFileFormat, anchoredProofFileFormat)
 	}
 	if len(encoded) > MaxProofFileSize {
 		reader.Failf("proof", "%d bytes exceed the limit of %d", len(encoded), MaxProofFileSize)
@@ -65,7 +75,14 @@ func DecodeProof(encoded []byte) (*Proof, error) {
 	transfer := reader.ReadBytes("transfer_proof", lightclient.MaxTransferProofSize)
 	proof.SourceChanges = readSetChanges(reader, "source_changes")
 	proof.DestinationChanges = readSetChanges(reader, "destination_changes")
-	if format == paymentProofFileFormat {
+	hasRecord := format == paymentProofFileFormat
+	if format == anchoredProofFileFormat {
+		proof.SourceAnchor, proof.DestinationAnchor = readAnchor(reader), readAnchor(reader)
+		if hasRecord = reader.ReadBool("has_record"); proof.SourceAnchor == nil && proof.DestinationAnchor == nil {
+			reader.Failf("has_anchor", "format %q needs an anchor", format)
+		}
+	}
+	if hasRecord {
 		proof.Record = new(reader.ReadEntryProof("record"))
 	}
 	err := reader.Finish()
@@ -90,8 +107,8 @@ type VerifiedProof struct {
 	LedgerID string
 	// Status is a state that the transaction has reached. Unless it is final, a later one may have followed.
 	Status *Status
-	// Signers has the set that signed each header of the proof. Offline verification cannot tell whether such a
-	// set has since retired and leaked its keys, so the result is as trustworthy as these sets.
+	// Signers has the set that signed each header of the proof, or its anchor. The network file does not show that
+	// any of them has retired, but it cannot know of later changes.
 	Signers []SigningSet
 }
 
@@ -103,20 +120,25 @@ type SigningSet struct {
 	Validators protocol.ValidatorSet
 }
 
-// Verify checks p against network, which must pin the sets that signed it or earlier ones. It opens no connection.
+// Verify checks p against network, whose validators or checkpoint must be the sets that signed it or earlier ones. It opens
+// no connection.
 func (p *Proof) Verify(network *Network) (*VerifiedProof, error) {
 	source, err := openOfflineLedger(network, p.LedgerID)
 	if err != nil {
 		return nil, err
 	}
+	destination := source.counterparty
 	verified := &VerifiedProof{LedgerID: p.LedgerID}
 	proven, err := p.Transfer.Verify(lightclient.HeaderVerifiers{
-		Source:      source.newOfflineVerifier(p.SourceChanges, &verified.Signers),
-		Destination: source.counterparty.newOfflineVerifier(p.DestinationChanges, &verified.Signers),
+		Source:      p.SourceAnchor.newVerifier(source.identity, source.newOfflineVerifier(p.SourceChanges, &verified.Signers)),
+		Destination: p.DestinationAnchor.newVerifier(destination.identity, destination.newOfflineVerifier(p.DestinationChanges, &verified.Signers)),
 	})
 	if err != nil {
 		return nil, err
 	}
+	verified.Signers = slices.CompactFunc(verified.Signers, func(left, right SigningSet) bool {
+		return left.LedgerID == right.LedgerID && left.Height == right.Height
+	})
 	verified.Status = source.newProvenStatus(proven)
 	if p.Record == nil {
 		return verified, nil
@@ -139,19 +161,6 @@ func openOfflineLedger(network *Network, ledgerID string) (*Ledger, error) {
 		return nil, err
 	}
 	return offline.GetLedger(ledgerID)
-}
-
-// newOfflineVerifier returns a verifier that follows changes, and appends the set of each header to signers.
-func (l *Ledger) newOfflineVerifier(changes [][]byte, signers *[]SigningSet) lightclient.HeaderVerifier {
-	return func(encoded []byte) (*lightclient.Header, error) {
-		header, validators, err := trust.VerifyOffline(l.identity, l.config.Validators, changes, encoded)
-		if err != nil {
-			return nil, err
-		}
-		*signers = append(*signers,
-			SigningSet{LedgerID: l.ID(), Height: header.Height(), Hash: header.ValidatorsHash(), Validators: validators})
-		return header, nil
-	}
 }
 
 // newProvenStatus converts the content of a transfer proof.

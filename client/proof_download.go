@@ -16,7 +16,8 @@ import (
 
 // GetProof returns a proof of the state that GetStatus gives. It fails with ErrNoProof if no block of protocol
 // version 2 is known to have executed the transaction.
-// If another transaction has used the payment ID of reference, the proof is of that one.
+// If another transaction has used the payment ID of reference, the proof is of that one. Blocks that the current validator
+// sets did not sign are anchored at a recent header.
 func (l *Ledger) GetProof(ctx context.Context, reference Reference) (*Proof, error) {
 	status, err := l.GetStatus(ctx, reference)
 	if err != nil {
@@ -75,34 +76,31 @@ func (l *Ledger) proveStatus(ctx context.Context, status *Status) (_ *Proof, err
 			return nil, err
 		}
 	}
-	lastSourceHeader, lastDestinationHeader := findLastHeaders(proof.Transfer)
-	if lastDestinationHeader != nil {
-		if proof.DestinationChanges, err = l.counterparty.downloadSetChanges(ctx, lastDestinationHeader); err != nil {
-			return nil, err
-		}
+	sourceHeaders, destinationHeaders := listHeaders(proof.Transfer)
+	if proof.DestinationAnchor, proof.DestinationChanges, err = l.counterparty.anchorHeaders(ctx, destinationHeaders); err != nil {
+		return nil, err
 	}
-	if proof.SourceChanges, err = l.downloadSetChanges(ctx, lastSourceHeader); err != nil {
+	if proof.SourceAnchor, proof.SourceChanges, err = l.anchorHeaders(ctx, sourceHeaders); err != nil {
 		return nil, err
 	}
 	return proof, nil
 }
 
-// findLastHeaders returns the highest encoded header of each ledger in proof. destination may be nil.
-func findLastHeaders(proof *lightclient.TransferProof) (source, destination []byte) {
-	source = proof.Header
+// listHeaders returns the fields of proof that hold an encoded header of each ledger.
+func listHeaders(proof *lightclient.TransferProof) (source, destination []*[]byte) {
+	source = append(source, &proof.Header)
 	if proof.Outcome != nil && proof.Outcome.Kind == protocol.EventBatchSettled {
-		source = proof.OutcomeHeader
-	} else {
-		destination = proof.OutcomeHeader
+		source = append(source, &proof.OutcomeHeader)
+	} else if proof.Outcome != nil {
+		destination = append(destination, &proof.OutcomeHeader)
 	}
-	switch decline := proof.Decline; {
-	case decline == nil:
-		return source, destination
-	case len(decline.History) == 0:
-		return source, decline.Header
-	default:
-		return source, decline.HistoryHeader
+	if proof.Decline != nil {
+		destination = append(destination, &proof.Decline.Header)
+		if len(proof.Decline.History) > 0 {
+			destination = append(destination, &proof.Decline.HistoryHeader)
+		}
 	}
+	return source, destination
 }
 
 // verifiedTransfer is a transfer proof with its content.
@@ -156,23 +154,29 @@ func (l *Ledger) downloadTransferProof(ctx context.Context, status *Status) *lig
 	return nil
 }
 
-// downloadSetChanges returns the changes with which a verified header verifies offline.
-func (l *Ledger) downloadSetChanges(ctx context.Context, encodedHeader []byte) ([][]byte, error) {
-	header, err := lightclient.DecodeHeader(encodedHeader)
-	if err != nil {
-		return nil, err
+// downloadSetChanges returns the changes with which verified headers verify offline.
+func (l *Ledger) downloadSetChanges(ctx context.Context, encodedHeaders ...[]byte) ([][]byte, error) {
+	var lastHeight uint64
+	for _, encoded := range encodedHeaders {
+		header, err := lightclient.DecodeHeader(encoded)
+		if err != nil {
+			return nil, err
+		}
+		lastHeight = max(lastHeight, header.Height())
 	}
 	return queryAny(ctx, l, defaultTiming, func(ctx context.Context, endpoint *Endpoint) (changes [][]byte, err error) {
 		for change, err := range listSetChanges(ctx, endpoint).List(0) {
 			if err != nil {
 				return nil, err
 			}
-			if change.Height() > header.Height() {
+			if change.Height() > lastHeight {
 				break
 			}
 			changes = append(changes, change.Encode())
 		}
-		_, _, err = trust.VerifyOffline(l.identity, l.config.Validators, changes, encodedHeader)
+		for index := 0; index < len(encodedHeaders) && err == nil; index++ {
+			_, _, err = trust.VerifyOffline(l.identity, l.config.Validators, changes, encodedHeaders[index])
+		}
 		return changes, err
 	})
 }

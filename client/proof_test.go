@@ -67,11 +67,12 @@ func TestProofCarriesEverySetChangeAndNamesItsSigners(t *testing.T) {
 	n.replaceValidators(12)
 	proof := n.getProof(reference)
 	signers := verifyProofFile(t, n.config, proof.Encode()).Signers
-	require.Equal(t, n.Kestrel.DeriveValidators(8, 4), signers[0].Validators)
+	require.Equal(t, n.Kestrel.DeriveValidators(12, 4), signers[0].Validators)
 	require.Equal(t, []string{"kestrel", "osprey"}, []string{signers[0].LedgerID, signers[1].LedgerID})
 
 	n.config.Ledgers[0].Validators = signers[0].Validators
 	require.Equal(t, signers, verifyProofFile(t, n.config, proof.Encode()).Signers)
+	n.config.Ledgers[0].Validators = n.Kestrel.DeriveValidators(0, 4)
 	otherNetwork := *n.config
 	otherNetwork.NetworkID[0]++
 	_, err := proof.Verify(&otherNetwork)
@@ -87,6 +88,10 @@ func FuzzProofFile(f *testing.F) {
 	n.Osprey.CommitRelays(n.Osprey.FetchHeader(2))
 	reference := n.commitTransfer(7)
 	n.RelayOnce()
+	f.Add(n.getProof(reference).Encode())
+	n.replaceValidators(8)
+	n.publishBlocks()
+	n.openClient()
 	seed := n.getProof(reference).Encode()
 	expected := verifyProofFile(f, n.config, seed).Status
 	f.Add(seed)

@@ -120,7 +120,7 @@ func (a *application) verifyProofFile(path, identifier string) error {
 	if mismatch := matchIdentifier(identifier, provenID); mismatch != nil {
 		return &exitError{exitInvalidProof, mismatch}
 	}
-	a.printProgress("The proof is valid, unless keys of the validator sets that signed it have leaked.")
+	a.printProgress("The proof is valid, unless the sets that signed it have retired since the network file was written; network refresh updates that.")
 	return errors.Join(err, a.printReport(result))
 }
 

@@ -1,0 +1,104 @@
+package client_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
+	"github.com/proofrelay/proofrelay/lightclient"
+)
+
+// listCurrentFiles returns network files that name Kestrel's current set: as the validators, and as a checkpoint.
+func (n *testNetwork) listCurrentFiles() []*client.Network {
+	n.publishFirstBlocks()
+	pinned, refreshed := *n.config, *n.config
+	pinned.Ledgers = slices.Clone(pinned.Ledgers)
+	pinned.Ledgers[0].Validators = n.Kestrel.State().Validators()
+	checkpoint, err := n.client.ExportCheckpoint(n.ctx)
+	require.NoError(n.t, err)
+	require.NoError(n.t, refreshed.ImportCheckpoint(checkpoint))
+	return []*client.Network{&pinned, &refreshed}
+}
+
+func TestOfflineProofRefusesRetiredKeys(t *testing.T) {
+	genuine := startNetwork(t)
+	reference := genuine.commitTransfer(8)
+	genuine.replaceValidators(4)
+	// The fork has the same genesis, whose validators continue to sign after the genuine ledger has retired them.
+	fork := startNetworkWith(t, ledgertest.Options{})
+	early := fork.getProof(fork.commitTransfer(7))
+	fork.Kestrel.CommitEmptyBlocks(10)
+	late := fork.getProof(fork.commitTransfer(7))
+	fork.replaceValidators(8)
+	anchored := fork.getProof(fork.commitTransfer(7))
+
+	for _, network := range genuine.listCurrentFiles() {
+		for _, forged := range []*client.Proof{early, late, anchored} {
+			_, err := forged.Verify(network)
+			require.ErrorIs(t, err, lightclient.ErrUntrustedValidators)
+		}
+		// The forger borrows a genuine anchor, with its own link and with the genuine one.
+		borrowed := genuine.getProof(reference)
+		header, err := lightclient.DecodeHeader(early.Transfer.Header)
+		require.NoError(t, err)
+		transfer := *early.Transfer
+		transfer.Header = header.RemoveVotes().Encode()
+		borrowed.Transfer = &transfer
+		_, err = borrowed.Verify(network)
+		require.ErrorContains(t, err, "neither votes nor a link")
+		borrowed.SourceAnchor.Links[0].Successor = fork.Kestrel.GetBlock(2).Header.RemoveVotes().Encode()
+		_, err = borrowed.Verify(network)
+		require.ErrorContains(t, err, "does not lead to root")
+	}
+}
+
+func TestCurrentNetworkFileVerifiesAnOldPayment(t *testing.T) {
+	n := startNetwork(t)
+	reference := n.commitTransfer(7)
+	n.RelayUntilIdle()
+	unanchored := n.getProof(reference).Encode()
+	require.Equal(t, "PRF1", string(unanchored[:4]))
+	expected := verifyProofFile(t, n.config, unanchored).Status
+	genesisFile := *n.config
+	genesisFile.Ledgers = slices.Clone(genesisFile.Ledgers)
+	n.replaceValidators(4)
+	currentFiles := n.listCurrentFiles()
+	n.config = currentFiles[0]
+	n.openClient()
+
+	contents := n.getProof(reference).Encode()
+	require.Equal(t, "PRF3", string(contents[:4]))
+	require.Less(t, len(contents), 6000)
+	expected.Included.Time = n.Kestrel.GetBlock(expected.Included.Height + 1).Header.Time()
+	expected.Settled.Time = n.Kestrel.GetBlock(expected.Settled.Height + 1).Header.Time()
+	for _, network := range append(currentFiles, &genesisFile) {
+		verified := verifyProofFile(t, network, contents)
+		require.Equal(t, expected, verified.Status)
+		require.Equal(t, n.Kestrel.State().Validators(), verified.Signers[0].Validators)
+	}
+
+	// A proof that is anchored after a further change still verifies with the earlier checkpoint.
+	n.replaceValidators(8)
+	n.publishBlocks()
+	n.openClient()
+	require.Equal(t, expected, verifyProofFile(t, currentFiles[1], n.getProof(reference).Encode()).Status)
+}
+
+func TestProofOfAMirroredPaymentVerifiesOffline(t *testing.T) {
+	n := startNetwork(t)
+	reference := n.commitTransfer(7)
+	n.RelayUntilIdle()
+	n.pruneKestrel()
+	n.addMirror(n.Kestrel)
+	require.Equal(t, client.StateAcknowledged, verifyProofFile(t, n.config, n.getProof(reference).Encode()).Status.State)
+}
+
+func TestOldFileVerifiesWhileAThirdOfItsSignersIsCurrent(t *testing.T) {
+	n := startNetwork(t)
+	contents := n.getProof(n.commitTransfer(7)).Encode()
+	n.commitValidatorSet(n.Kestrel.DeriveValidators(0, 5))
+	require.Equal(t, client.StateSaved, verifyProofFile(t, n.listCurrentFiles()[1], contents).Status.State)
+}
