@@ -109,17 +109,51 @@ type VerifiedBalances struct {
 
 // VerifyBalanceProof checks a file of GetBalanceProof as Proof.Verify does. It opens no connection.
 func VerifyBalanceProof(network *Network, encoded []byte) (*VerifiedBalances, error) {
+	return verifyBalanceProof(encoded, func(verified *VerifiedBalances, changes [][]byte) (lightclient.HeaderVerifier, error) {
+		ledger, err := openOfflineLedger(network, verified.LedgerID)
+		if err != nil {
+			return nil, err
+		}
+		return ledger.newOfflineVerifier(changes, &verified.Signers), nil
+	})
+}
+
+// VerifyBalanceProof checks a file of GetBalanceProof against the running ledger, so it accepts a genuine one of any age. The
+// result has no Signers.
+func (l *Ledger) VerifyBalanceProof(ctx context.Context, encoded []byte) (*VerifiedBalances, error) {
+	verifyHeader := func(encoded []byte) (*lightclient.Header, error) {
+		header, err := lightclient.DecodeHeader(encoded)
+		if err != nil {
+			return nil, err
+		}
+		err = l.verifyArchivedHeader(ctx, header, func(ctx context.Context, endpoint *Endpoint, encoded []byte) (_ *lightclient.Header, err error) {
+			header, err = l.verifyPastHeader(ctx, endpoint, encoded)
+			return header, err
+		})
+		return header, err
+	}
+	return verifyBalanceProof(encoded, func(verified *VerifiedBalances, _ [][]byte) (lightclient.HeaderVerifier, error) {
+		if verified.LedgerID != l.ID() {
+			return nil, protocol.Rejectf(protocol.CodeWrongLedger, "ledger_id", verified.LedgerID, "expected a proof of ledger %s", l.ID())
+		}
+		return verifyHeader, nil
+	})
+}
+
+// verifyBalanceProof calls newVerifier once LedgerID is set.
+func verifyBalanceProof(
+	encoded []byte, newVerifier func(verified *VerifiedBalances, changes [][]byte) (lightclient.HeaderVerifier, error),
+) (*VerifiedBalances, error) {
 	if !IsBalanceProof(encoded) || len(encoded) > MaxProofFileSize {
 		return nil, fmt.Errorf("%w: expected a file of at most %d bytes that starts with %q",
 			lightclient.ErrInvalidProof, MaxProofFileSize, balanceProofFormat)
 	}
 	reader := protocol.NewReader(encoded[len(balanceProofFormat):])
 	verified := &VerifiedBalances{LedgerID: reader.ReadString("ledger_id", protocol.MaxLedgerIDLength)}
-	ledger, err := openOfflineLedger(network, verified.LedgerID)
+	verifyHeader, err := newVerifier(verified, readSetChanges(reader, "changes"))
 	if err != nil {
 		return nil, err
 	}
-	verifyHeader := ledger.newOfflineVerifier(readSetChanges(reader, "changes"), &verified.Signers)
 	header, err := verifyHeader(reader.ReadBytes("header", protocol.MaxHeaderSize))
 	if err != nil {
 		return nil, err

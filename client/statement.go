@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"iter"
@@ -27,6 +28,9 @@ type StatementRequest struct {
 	// Opening is an earlier result of GetBalances. If set, it replaces FirstHeight and StartTime, and GetStatement
 	// fails unless the rows lead exactly from these balances to the proven ones.
 	Opening *Balances
+	// Proven, if set, replaces the current balances, so no block above its height is read. It is a result of
+	// Ledger.VerifyBalanceProof that has every address, from the end of the range or later. An open end then selects its height.
+	Proven *VerifiedBalances
 	// TrustIndex selects CompletenessGateway for one address. It downloads kilobytes per row instead of blocks.
 	TrustIndex bool
 }
@@ -56,9 +60,9 @@ type Statement struct {
 	// Opening and Closing have the nonzero totals of all accounts, sorted by denom.
 	Opening []protocol.Coin
 	Closing []protocol.Coin
-	// AccountOpenings has the part of Opening of each account that held anything.
-	AccountOpenings map[protocol.Address][]protocol.Coin
-	RowCount        int
+	// AccountOpenings and AccountClosings have the parts of those of each account that held anything.
+	AccountOpenings, AccountClosings map[protocol.Address][]protocol.Coin
+	RowCount                         int
 	// OmitsVersion1Fees is set if the range starts in blocks of protocol version 1, which do not record all fees.
 	// Opening is then unknown and nil. So is Closing if such blocks lie between LastHeight and ProvenHeight.
 	OmitsVersion1Fees bool
@@ -67,6 +71,9 @@ type Statement struct {
 	// OmitsPrunedBlocks is set if the request has an open start, and the endpoints claim to lack blocks before
 	// FirstHeight. Whether those have rows cannot be determined.
 	OmitsPrunedBlocks bool
+
+	// latestHeight is that of a verified block which determines the range. It is at least ProvenHeight.
+	latestHeight uint64
 
 	ledger    *Ledger
 	addresses []protocol.Address
@@ -110,7 +117,7 @@ type StatementRow struct {
 // future is rejected. For a time that has just passed, it waits for up to two blocks.
 //
 // It downloads the blocks in which a quorum of two or more gateway operators has rows. Without such a quorum, it
-// downloads every block from the start of the range to the tip.
+// downloads every block from the start of the range to the tip, or to request.Proven.
 func (l *Ledger) GetStatement(
 	ctx context.Context, address protocol.Address, request StatementRequest,
 ) (*Statement, error) {
@@ -127,8 +134,6 @@ func (l *Ledger) GetCombinedStatement(
 ) (*Statement, error) {
 	result := &Statement{Completeness: CompletenessProven, ledger: l, addresses: slices.Clone(addresses)}
 	switch {
-	case len(addresses) == 0:
-		return nil, protocol.Rejectf(protocol.CodeInvalidField, "addresses", "", "expected at least one")
 	case len(addresses) == 1 && request.TrustIndex && l.roster.OperatorCount > 0:
 		result.Completeness = CompletenessGateway
 	case len(addresses) == 1 && l.roster.OperatorCount > 1:
@@ -138,26 +143,8 @@ func (l *Ledger) GetCombinedStatement(
 	if err != nil {
 		return nil, err
 	}
-	minHeight, err := l.waitForRangeEnd(ctx, selected)
+	balances, err := result.computeClosing(ctx, selected, request.Proven)
 	if err != nil {
-		return nil, err
-	}
-	balances, err := result.queryProvenBalances(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if result.ProvenHeight < minHeight {
-		return nil, fmt.Errorf("%w: the balances have height %d, expected at least %d", ErrUnavailable, result.ProvenHeight, minHeight)
-	}
-	current, err := l.confirmSigningState(ctx, getReuseCutoff())
-	if err != nil {
-		return nil, err
-	}
-	result.ActivationHeight = current.ActivationHeight
-	if err := result.resolveRange(ctx, selected); err != nil {
-		return nil, err
-	}
-	if err := result.computeClosing(ctx, balances); err != nil {
 		return nil, err
 	}
 	hasOpenStart := selected.FirstHeight == 0 && selected.StartTime.IsZero()
@@ -170,7 +157,45 @@ func (l *Ledger) GetCombinedStatement(
 	return result, nil
 }
 
-// queryProvenBalances also sets ProvenHeight.
+// GetPastBalances returns the balances of distinct addresses after the block at lastHeight or, if that is 0, after the last
+// block before endTime. It proves them from the current balances and every block between.
+func (l *Ledger) GetPastBalances(ctx context.Context, addresses []protocol.Address, lastHeight uint64, endTime time.Time) ([]Balances, error) {
+	result := &Statement{Completeness: CompletenessProven, ledger: l, addresses: slices.Clone(addresses)}
+	selected, err := StatementRequest{LastHeight: lastHeight, EndTime: endTime}.selectRange()
+	if err == nil {
+		_, err = result.computeClosing(ctx, selected, nil)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if !result.hasAllFeesFrom(result.LastHeight+1) || result.HasUnprovenBatch() {
+		return nil, fmt.Errorf("%w: the blocks after height %d do not prove every fee and refund", ErrHistoryPruned, result.LastHeight)
+	}
+	balances := make([]Balances, len(addresses))
+	for index, address := range addresses {
+		balances[index] = Balances{Height: result.LastHeight, Coins: result.AccountClosings[address]}
+	}
+	return balances, nil
+}
+
+// selectProvenBalances is queryProvenBalances for the balances of a file.
+func (s *Statement) selectProvenBalances(proven *VerifiedBalances) (statement.AccountBalances, error) {
+	if proven.LedgerID != s.ledger.ID() {
+		return nil, protocol.Rejectf(protocol.CodeWrongLedger, "balances", proven.LedgerID, "expected those of ledger %s", s.ledger.ID())
+	}
+	s.ProvenHeight = proven.Height
+	balances := make(statement.AccountBalances, len(s.addresses))
+	for _, address := range s.addresses {
+		index, isFound := slices.BinarySearchFunc(proven.Addresses, address, func(left, right protocol.Address) int { return bytes.Compare(left[:], right[:]) })
+		if !isFound {
+			return nil, protocol.Rejectf(protocol.CodeInvalidField, "balances", protocol.FormatAddress(s.ledger.ID(), address), "is not among their addresses")
+		}
+		balances[address] = statement.NewBalances(proven.Balances[index].Coins)
+	}
+	return balances, nil
+}
+
+// queryProvenBalances also sets ProvenHeight, which is at least latestHeight.
 func (s *Statement) queryProvenBalances(ctx context.Context) (_ statement.AccountBalances, err error) {
 	proven := make([]Balances, 1)
 	// GetManyBalances makes an endpoint keep a state, which can take seconds.
@@ -182,7 +207,9 @@ func (s *Statement) queryProvenBalances(ctx context.Context) (_ statement.Accoun
 	if err != nil {
 		return nil, err
 	}
-	s.ProvenHeight = proven[0].Height
+	if s.ProvenHeight = proven[0].Height; s.ProvenHeight < s.latestHeight {
+		return nil, fmt.Errorf("%w: the balances have height %d, expected at least %d", ErrUnavailable, s.ProvenHeight, s.latestHeight)
+	}
 	balances := make(statement.AccountBalances, len(proven))
 	for index, address := range s.addresses {
 		balances[address] = statement.NewBalances(proven[index].Coins)
@@ -190,18 +217,61 @@ func (s *Statement) queryProvenBalances(ctx context.Context) (_ statement.Accoun
 	return balances, nil
 }
 
-// computeClosing takes balances from ProvenHeight back to LastHeight, and sets Closing.
-func (s *Statement) computeClosing(ctx context.Context, balances statement.AccountBalances) (err error) {
+// computeClosing sets the heights and Closing, and returns the balances at LastHeight. proven may be nil.
+func (s *Statement) computeClosing(
+	ctx context.Context, selected statement.Range, proven *VerifiedBalances,
+) (balances statement.AccountBalances, err error) {
+	if len(s.addresses) == 0 {
+		return nil, protocol.Rejectf(protocol.CodeInvalidField, "addresses", "", "expected at least one")
+	}
+	if s.latestHeight, err = s.ledger.waitForRangeEnd(ctx, selected); err != nil {
+		return nil, err
+	}
+	if proven != nil {
+		balances, err = s.selectProvenBalances(proven)
+	} else {
+		balances, err = s.queryProvenBalances(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	current, err := s.ledger.confirmSigningState(ctx, getReuseCutoff())
+	if err != nil {
+		return nil, err
+	}
+	if s.latestHeight = max(s.latestHeight, s.ProvenHeight); proven != nil {
+		s.latestHeight = max(s.latestHeight, current.Height)
+	}
+	s.ActivationHeight = current.ActivationHeight
+	if err := s.resolveRange(ctx, selected); err != nil {
+		return nil, err
+	}
 	for row, err := range s.listRows(ctx, s.LastHeight+1, s.ProvenHeight) {
 		if err != nil {
-			return err
+			return nil, err
 		}
 		balances[row.Address].RevertChange(row.Denom, row.Change)
 	}
 	if s.hasAllFeesFrom(s.LastHeight + 1) {
-		s.Closing, _, err = balances.ListCoins()
+		s.Closing, s.AccountClosings, err = balances.ListCoins()
 	}
-	return err
+	return balances, err
+}
+
+// GetBlockTime returns the time that a row at height has, or the genesis time for height 0.
+func (s *Statement) GetBlockTime(ctx context.Context, height uint64) (time.Time, error) {
+	if height == 0 {
+		return s.ledger.schedule.GenesisTime.UTC(), nil
+	}
+	header, err := s.ledger.GetHeader(ctx, min(height+1, s.latestHeight))
+	if err != nil {
+		return time.Time{}, err
+	}
+	blockTime := header.Time()
+	if header.Height() == height {
+		blockTime = header.CommitTime()
+	}
+	return blockTime.Truncate(time.Millisecond).UTC(), nil
 }
 
 func (s *Statement) hasAllFeesFrom(height uint64) bool {

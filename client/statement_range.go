@@ -48,12 +48,15 @@ func (l *Ledger) waitForRangeEnd(ctx context.Context, selected statement.Range) 
 // widen or narrow the period.
 func (s *Statement) resolveRange(ctx context.Context, selected statement.Range) error {
 	s.FirstHeight = max(selected.FirstHeight, 1)
-	s.LastHeight = cmp.Or(selected.LastHeight, s.ProvenHeight)
-	if s.LastHeight > s.ProvenHeight {
-		return protocol.Rejectf(protocol.CodeInvalidField, "last_height", s.LastHeight, "the ledger is at height %d", s.ProvenHeight)
+	s.LastHeight = cmp.Or(selected.LastHeight, s.latestHeight)
+	if s.LastHeight > s.latestHeight {
+		return protocol.Rejectf(protocol.CodeInvalidField, "last_height", s.LastHeight, "the ledger is at height %d", s.latestHeight)
+	}
+	if selected.LastHeight == 0 && selected.EndTime.IsZero() {
+		s.LastHeight = s.ProvenHeight
 	}
 	// waitForRangeEnd has shown that a block without a successor is past LastHeight or past both times.
-	lastHeight := min(s.LastHeight+1, s.ProvenHeight-1)
+	lastHeight := min(s.LastHeight+1, s.latestHeight-1)
 	if !selected.EndTime.IsZero() {
 		endHeight, err := s.findHeightByTime(ctx, selected.EndTime, lastHeight)
 		if err != nil {
@@ -67,6 +70,9 @@ func (s *Statement) resolveRange(ctx context.Context, selected statement.Range) 
 			return err
 		}
 		s.FirstHeight = max(s.FirstHeight, startHeight)
+	}
+	if s.LastHeight > s.ProvenHeight {
+		return protocol.Rejectf(protocol.CodeInvalidField, "balances", s.ProvenHeight, "is the height of the proof, but the range ends at height %d", s.LastHeight)
 	}
 	if s.FirstHeight-1 > s.LastHeight {
 		return protocol.Rejectf(protocol.CodeInvalidField, "first_height", s.FirstHeight, "the range ends at height %d", s.LastHeight)
@@ -99,7 +105,7 @@ func (s *Statement) findHeightByTime(ctx context.Context, instant time.Time, las
 	if err = cmp.Or(err, prunedErrors[height-1]); err != nil || height > lastHeight {
 		return height, err
 	}
-	timeline := statement.Timeline{Schedule: s.ledger.schedule, FirstHeight: 1, LastHeight: s.ProvenHeight - 1, GetTime: getTime}
+	timeline := statement.Timeline{Schedule: s.ledger.schedule, FirstHeight: 1, LastHeight: s.latestHeight - 1, GetTime: getTime}
 	return height, timeline.CheckBoundary(instant, height)
 }
 

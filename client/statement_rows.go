@@ -59,11 +59,11 @@ func (s *Statement) listRows(ctx context.Context, firstHeight, lastHeight uint64
 	}
 }
 
-// setRowTimes gives each row below ProvenHeight the time by which statement.Range selects its block.
+// setRowTimes gives each row below latestHeight the time by which statement.Range selects its block.
 func (s *Statement) setRowTimes(ctx context.Context, page rowPage) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentHeaderQueries)
-	for remaining := page.rows; len(remaining) > 0 && remaining[0].Height < s.ProvenHeight; {
+	for remaining := page.rows; len(remaining) > 0 && remaining[0].Height < s.latestHeight; {
 		nextHeight := remaining[0].Height + 1
 		rows := remaining[:sort.Search(len(remaining), func(index int) bool { return remaining[index].Height >= nextHeight })]
 		remaining = remaining[len(rows):]

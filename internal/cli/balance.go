@@ -60,6 +60,7 @@ func (r *balanceListReport) addToTotals(coins []protocol.Coin) {
 
 func (a *application) newBalanceCommand() *cobra.Command {
 	var addressesPath, proofPath string
+	var past client.StatementRequest
 	command := &cobra.Command{
 		Use:               "balance {ADDRESS | --addresses FILE} [DENOM...]",
 		Short:             "Show the verified balances of an account, or of many at one height",
@@ -68,15 +69,21 @@ func (a *application) newBalanceCommand() *cobra.Command {
 			if addressesPath == "" && len(arguments) == 0 {
 				return newUsageError("balance needs ADDRESS or --addresses")
 			}
-			return a.showBalances(command.Context(), arguments, addressesPath, proofPath)
+			return a.showBalances(command.Context(), arguments, addressesPath, proofPath, past)
 		},
 	}
 	addAddressesFlag(command, &addressesPath)
 	command.Flags().StringVar(&proofPath, "proof", "", "also save a proof of all their balances to `FILE`, for verify")
+	command.Flags().Func("at", "`END`: show the balances after this height or UTC date, or just before this RFC 3339 time",
+		func(text string) (err error) {
+			past.LastHeight, past.EndTime, err = parseRangeBound(text, 1)
+			return err
+		})
+	command.MarkFlagsMutuallyExclusive("at", "proof")
 	return command
 }
 
-func (a *application) showBalances(ctx context.Context, arguments []string, addressesPath, proofPath string) error {
+func (a *application) showBalances(ctx context.Context, arguments []string, addressesPath, proofPath string, past client.StatementRequest) error {
 	ledger, addresses, err := a.openAccounts(arguments, addressesPath)
 	if err != nil {
 		return err
@@ -95,6 +102,8 @@ func (a *application) showBalances(ctx context.Context, arguments []string, addr
 		if balances, proof, err = ledger.GetBalanceProof(ctx, addresses); err == nil {
 			err = a.writeProofFile(proofPath, proof)
 		}
+	case past.LastHeight != 0 || !past.EndTime.IsZero():
+		balances, err = ledger.GetPastBalances(ctx, addresses, past.LastHeight, past.EndTime)
 	case len(addresses) == 1:
 		balances[0], err = ledger.GetBalances(ctx, addresses[0])
 	default:

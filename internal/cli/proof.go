@@ -90,17 +90,21 @@ func (a *application) newVerifyCommand() *cobra.Command {
 	return command
 }
 
+func readProofFile(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(io.LimitReader(file, client.MaxProofFileSize+1))
+}
+
 func (a *application) verifyProofFile(path, identifier string) error {
 	network, err := a.loadNetwork()
 	if err != nil {
 		return err
 	}
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	encoded, err := io.ReadAll(io.LimitReader(file, client.MaxProofFileSize+1))
+	encoded, err := readProofFile(path)
 	if err != nil {
 		return err
 	}

@@ -42,6 +42,7 @@ func describeEvidence(completeness client.Completeness, hasUnprovenBatch bool) s
 type statementReport struct {
 	*client.Statement
 	ledgerID       string
+	addresses      []protocol.Address
 	showsAddresses bool
 }
 
@@ -118,7 +119,7 @@ func (r statementRow) formatLine(units client.DisplayUnits) string {
 
 func (a *application) newStatementCommand() *cobra.Command {
 	var request client.StatementRequest
-	var addressesPath string
+	var addressesPath, balancesPath string
 	var useCSV bool
 	command := &cobra.Command{
 		Use:               "statement {ADDRESS | --addresses FILE}",
@@ -132,7 +133,7 @@ func (a *application) newStatementCommand() *cobra.Command {
 			if (len(arguments) == 0) == (addressesPath == "") {
 				return newUsageError("statement needs either ADDRESS or --addresses")
 			}
-			return a.showStatement(command.Context(), arguments, addressesPath, request, useCSV)
+			return a.showStatement(command.Context(), arguments, addressesPath, balancesPath, request, useCSV)
 		},
 	}
 	addAddressesFlag(command, &addressesPath)
@@ -140,8 +141,10 @@ func (a *application) newStatementCommand() *cobra.Command {
 	flags.BoolVar(&request.TrustIndex, "trust-index", false,
 		"download only a proof of each row; one gateway could then omit rows, and so falsify the opening balance")
 	command.MarkFlagsMutuallyExclusive("addresses", "trust-index")
+	flags.StringVar(&balancesPath, "balances", "",
+		"start from the `FILE` that balance --proof saved after the range, and download no later block")
 	flags.BoolVar(&useCSV, "csv", false, "print the rows as CSV")
-	flags.Func("from", "`START`: a height, a UTC date or an RFC 3339 time (default: the first retained block)",
+	flags.Func("from", "`START`: a height, a UTC date or an RFC 3339 time (default: the first block)",
 		func(text string) (err error) {
 			request.FirstHeight, request.StartTime, err = parseRangeBound(text, 0)
 			return err
@@ -170,13 +173,22 @@ func parseRangeBound(text string, dayOffset int) (uint64, time.Time, error) {
 }
 
 func (a *application) showStatement(
-	ctx context.Context, arguments []string, addressesPath string, request client.StatementRequest, useCSV bool,
+	ctx context.Context, arguments []string, addressesPath, balancesPath string, request client.StatementRequest, useCSV bool,
 ) error {
 	ledger, addresses, err := a.openAccounts(arguments, addressesPath)
 	if err != nil {
 		return err
 	}
-	statement := statementReport{ledgerID: ledger.ID(), showsAddresses: addressesPath != ""}
+	if balancesPath != "" {
+		encoded, err := readProofFile(balancesPath)
+		if err == nil {
+			request.Proven, err = ledger.VerifyBalanceProof(ctx, encoded)
+		}
+		if err != nil {
+			return fmt.Errorf("--balances %s: %w", balancesPath, err)
+		}
+	}
+	statement := statementReport{ledgerID: ledger.ID(), addresses: addresses, showsAddresses: addressesPath != ""}
 	if statement.Statement, err = ledger.GetCombinedStatement(ctx, addresses, request); err != nil {
 		return err
 	}
@@ -186,7 +198,7 @@ func (a *application) showStatement(
 	switch {
 	case a.useJSON:
 		encoder := json.NewEncoder(output)
-		err = writeStatementRows(ctx, statement, func(row statementRow) error { return encoder.Encode(row) })
+		err = writeStatementRecords(ctx, statement, func(row statementRow) error { return encoder.Encode(row) })
 	case useCSV:
 		err = writeStatementCSV(ctx, output, statement)
 	default:
@@ -197,6 +209,46 @@ func (a *application) showStatement(
 		a.printProgress("A block was pruned during the download. %s", describeEvidence(statement.Completeness, true))
 	}
 	return err
+}
+
+// writeStatementRecords is writeStatementRows between the opening and the closing balances, as rows that change nothing.
+func writeStatementRecords(ctx context.Context, statement statementReport, writeRow func(statementRow) error) error {
+	if err := writeBalanceRows(ctx, statement, "opening_balance", statement.FirstHeight-1, statement.AccountOpenings, writeRow); err != nil {
+		return err
+	}
+	if err := writeStatementRows(ctx, statement, writeRow); err != nil {
+		return err
+	}
+	return writeBalanceRows(ctx, statement, "closing_balance", statement.LastHeight, statement.AccountClosings, writeRow)
+}
+
+// writeBalanceRows writes a row for each account and denom whose opening or closing balance is not zero.
+func writeBalanceRows(
+	ctx context.Context, statement statementReport, kind string, height uint64,
+	balances map[protocol.Address][]protocol.Coin, writeRow func(statementRow) error,
+) error {
+	if statement.OmitsVersion1Fees || len(statement.AccountOpenings)+len(statement.AccountClosings) == 0 {
+		return nil
+	}
+	blockTime, err := statement.GetBlockTime(ctx, height)
+	if err != nil {
+		return err
+	}
+	for _, address := range statement.addresses {
+		denoms := listCoinDenoms(slices.Concat(statement.AccountOpenings[address], statement.AccountClosings[address]))
+		slices.Sort(denoms)
+		for _, denom := range slices.Compact(denoms) {
+			amount := client.Balances{Coins: balances[address]}.GetAmount(denom)
+			row := statementRow{Time: blockTime, Height: height, Kind: kind, Denom: denom, Change: "0", Balance: amount.String()}
+			if statement.showsAddresses {
+				row.Address = protocol.FormatAddress(statement.ledgerID, address)
+			}
+			if err := writeRow(row); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func writeStatementRows(ctx context.Context, statement statementReport, writeRow func(statementRow) error) error {
@@ -249,7 +301,7 @@ func writeStatementCSV(ctx context.Context, output io.Writer, statement statemen
 	if err := writer.Write(append(columns, "deposit_id")); err != nil {
 		return err
 	}
-	return writeStatementRows(ctx, statement, func(row statementRow) error { return writer.Write(row.listCells()) })
+	return writeStatementRecords(ctx, statement, func(row statementRow) error { return writer.Write(row.listCells()) })
 }
 
 // writeStatementText prints the closing balance only below a complete list of rows.

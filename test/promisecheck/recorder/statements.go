@@ -60,7 +60,9 @@ func (l *ledger) readStatement(ctx context.Context, address wire.Address, lastHe
 		if err := json.Unmarshal(line, &row); err != nil {
 			return fmt.Errorf("statement printed %q: %w", line, err)
 		}
-		statement.Rows = append(statement.Rows, row)
+		if row.Kind != "opening_balance" && row.Kind != "closing_balance" {
+			statement.Rows = append(statement.Rows, row)
+		}
 	}
 	l.withLock(func() { l.Statements = append(l.Statements, statement) })
 	return nil

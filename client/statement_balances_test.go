@@ -1,0 +1,86 @@
+package client_test
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+func TestPastBalancesEqualThoseProvenAtTheirHeight(t *testing.T) {
+	n := startNetwork(t)
+	addresses := []protocol.Address{senderKey.Address(), receiver}
+	var history [][]client.Balances
+	for range 3 {
+		n.commitTransfer(7)
+		commitDeposit(n.Kestrel)
+		n.publishFirstBlocks()
+		balances, err := n.kestrel.sdk.GetManyBalances(n.ctx, addresses)
+		require.NoError(t, err)
+		history = append(history, balances)
+	}
+	for _, expected := range history {
+		balances, err := n.kestrel.sdk.GetPastBalances(n.ctx, addresses, expected[0].Height, time.Time{})
+		require.NoError(t, err)
+		for index := range addresses {
+			require.Equal(t, expected[index].Height, balances[index].Height)
+			require.ElementsMatch(t, expected[index].Coins, balances[index].Coins)
+		}
+	}
+}
+
+func TestStatementWithASavedProofReadsNoLaterBlock(t *testing.T) {
+	n := startNetwork(t)
+	addresses := []protocol.Address{receiver}
+	commitDeposit(n.Kestrel)
+	commitDeposit(n.Kestrel)
+	n.publishFirstBlocks()
+	saved, file, err := n.kestrel.sdk.GetBalanceProof(n.ctx, addresses)
+	require.NoError(t, err)
+	commitDeposit(n.Kestrel)
+	n.publishBlocks()
+	n.openClient()
+	var highestHeight atomic.Uint64
+	injectFault(n.kestrel.validators, withoutArchive(editResponses(func(page *proofrelayv1.GetBlockEventsResponse) {
+		highestHeight.Store(max(highestHeight.Load(), page.GetBlocks()[len(page.GetBlocks())-1].GetHeight()))
+	})))
+
+	proven, err := n.kestrel.sdk.VerifyBalanceProof(n.ctx, file)
+	require.NoError(t, err)
+	statement, err := n.kestrel.sdk.GetCombinedStatement(n.ctx, addresses, client.StatementRequest{FirstHeight: 2, Proven: proven})
+	require.NoError(t, err)
+	require.Equal(t, saved[0].Height, highestHeight.Load())
+	require.Equal(t, client.CompletenessProven, statement.Completeness)
+	require.ElementsMatch(t, saved[0].Coins, statement.Closing)
+	require.NotEqual(t, statement.Opening, statement.Closing)
+
+	_, err = n.kestrel.sdk.GetCombinedStatement(n.ctx, addresses, client.StatementRequest{LastHeight: n.Kestrel.Height(), Proven: proven})
+	require.ErrorContains(t, err, "is the height of the proof")
+	_, err = n.kestrel.sdk.GetCombinedStatement(n.ctx, []protocol.Address{{9}}, client.StatementRequest{Proven: proven})
+	require.ErrorContains(t, err, "is not among their addresses")
+}
+
+func TestLedgerVerifiesAnOldBalanceProofAndRefusesRetiredKeys(t *testing.T) {
+	n, fork := startNetwork(t), startNetworkWith(t, ledgertest.Options{})
+	commitDeposit(fork.Kestrel)
+	var files [][]byte
+	for _, network := range []*testNetwork{n, fork} {
+		network.publishFirstBlocks()
+		_, file, err := network.kestrel.sdk.GetBalanceProof(n.ctx, []protocol.Address{receiver})
+		require.NoError(t, err)
+		files = append(files, file)
+	}
+	n.retireValidators()
+	n.publishFirstBlocks()
+	n.openClient()
+	_, err := n.kestrel.sdk.VerifyBalanceProof(n.ctx, files[0])
+	require.NoError(t, err)
+	_, err = n.kestrel.sdk.VerifyBalanceProof(n.ctx, files[1])
+	require.ErrorContains(t, err, "finalized another block")
+}
