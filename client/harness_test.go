@@ -182,7 +182,7 @@ func startValidator(t testing.TB, source *ledgertest.Ledger, key protocol.Privat
 	v.tip.Publish(&chain.PublishedBlock{State: source.GetBlock(0).State})
 	v.tip.SetReady(true)
 	server, err := rpc.NewServer(rpc.Options{
-		LedgerID: source.ID, PrivateKey: key, Tip: v.tip, Store: storage, Mempool: v,
+		LedgerID: source.ID, PrivateKey: key, Tip: v.tip, Store: storage, Mempool: v, GenesisValidators: source.GetBlock(0).State.Validators(),
 		NewRelayHandler: func(proofrelayv1connect.LedgerServiceHandler) http.Handler { return http.NotFoundHandler() },
 	})
 	require.NoError(t, err)

@@ -177,8 +177,65 @@ func (l *Ledger) downloadSetChanges(ctx context.Context, encodedHeaders ...[]byt
 		for index := 0; index < len(encodedHeaders) && err == nil; index++ {
 			_, _, err = trust.VerifyOffline(l.identity, l.config.Validators, changes, encodedHeaders[index])
 		}
+		if err == nil {
+			err = l.checkEarlyChanges(ctx, endpoint, changes)
+		}
 		return changes, err
 	})
+}
+
+// checkEarlyChanges verifies the commits of the changes before the validator set of the network file. That file ignores them,
+// but an earlier one needs them. The set chain binds their new sets, and a quorum the first change, whose signers it names.
+func (l *Ledger) checkEarlyChanges(ctx context.Context, endpoint *Endpoint, changes [][]byte) error {
+	var signers protocol.ValidatorSet
+	for index, encoded := range changes {
+		change, err := lightclient.DecodeHeader(encoded)
+		if err != nil || change.ValidatorsHash() == lightclient.HashValidators(l.config.Validators) {
+			return err
+		}
+		if index == 0 {
+			signers, err = l.queryGenesisSet(ctx, endpoint, change)
+		}
+		if err == nil {
+			err = change.Verify(l.identity, signers)
+		}
+		if err != nil {
+			return fmt.Errorf("the set change at height %d: %s", change.Height(), err.Error())
+		}
+		signers = change.NextValidators
+	}
+	return nil
+}
+
+// queryGenesisSet returns the unverified genesis set of endpoint, if a quorum lists first as the first set change.
+func (l *Ledger) queryGenesisSet(ctx context.Context, endpoint *Endpoint, first *lightclient.Header) (protocol.ValidatorSet, error) {
+	requireFirst := func(ctx context.Context, other *Endpoint) (_ struct{}, err error) {
+		for change, err := range listSetChanges(ctx, other).List(0) {
+			if err != nil || change.Hash() == first.Hash() {
+				return struct{}{}, err
+			}
+			break
+		}
+		return struct{}{}, fmt.Errorf("the first set change is not block %s", first.Hash())
+	}
+	// A forged change is no fault of the other endpoints, so this bypasses the pool's suspensions.
+	var agreeing trust.Tally
+	timing := smallRequestTiming
+	timing.InitialCount = l.countAwaitedAnswers(awaitQuorum)
+	for answer := range endpoints.Ask(ctx, l.pool.ListInOrder(nil), timing, requireFirst) {
+		if answer.Err != nil {
+			continue
+		}
+		if agreeing.Add(answer.Endpoint.party); l.isQuorum(agreeing) {
+			response, err := listSetChangesMethod.callAt(ctx, endpoint, new(proofrelayv1.ListValidatorSetChangesRequest))
+			if err != nil {
+				return nil, err
+			}
+			signers := protocol.NewReader(response.GetGenesisValidators()).ReadValidatorSet("genesis_validators")
+			return signers, signers.Validate()
+		}
+	}
+	return nil, fmt.Errorf("no quorum lists block %s as the first set change", first.Hash())
 }
 
 // buildTransferProof builds the proof from all events of up to two blocks, as a gateway does.

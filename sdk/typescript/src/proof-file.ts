@@ -1,7 +1,8 @@
 import { decodeWhole, Reader, requireValid } from "./codec.ts";
-import { decodeHeader, verifyHeader } from "./header.ts";
+import { decodeHeader, type Header, verifyHeader } from "./header.ts";
 import { type Network, selectRoute } from "./network.ts";
 import { addRecord, readPaymentRecord } from "./payment-id.ts";
+import { readAnchor, verifyLink } from "./proof-anchor.ts";
 import { KnownSets, MAX_SET_CHANGES, SetChain } from "./set-chain.ts";
 import type { Milestone, Status } from "./status.ts";
 import { EVENT, readEntry, readTransferProof } from "./transfer-proof.ts";
@@ -22,9 +23,11 @@ export interface VerifiedProof extends Status {
 export function verifyProofFile(network: Network, contents: Uint8Array): VerifiedProof {
   const reader = new Reader(contents);
   const readChanges = () => reader.readList(MAX_SET_CHANGES, () => reader.readBytes());
-  const hasRecord = new TextDecoder().decode(contents.subarray(0, 4)) === "PRF2";
-  reader.readFormat(hasRecord ? "PRF2" : "PRF1");
+  const format = new TextDecoder().decode(contents.subarray(0, 4));
+  reader.readFormat(format === "PRF2" || format === "PRF3" ? format : "PRF1");
   const file = { ledgerId: reader.readString(), proof: reader.readBytes(), sourceChanges: readChanges(), destinationChanges: readChanges() };
+  const [sourceAnchor, destinationAnchor] = format === "PRF3" ? [readAnchor(reader), readAnchor(reader)] : [];
+  const hasRecord = format === "PRF3" ? reader.readBool() : format === "PRF2";
   const [source, destination] = selectRoute(network.ledgers, file.ledgerId);
   const route = { sourceId: source.id, destinationId: destination.id, destinationIntervalMs: destination.blockIntervalMs };
   const { status, headers } = readTransferProof(file.proof, route);
@@ -32,7 +35,18 @@ export function verifyProofFile(network: Network, contents: Uint8Array): Verifie
     hasRecord ? readPaymentRecord(readEntry(suffix, headers[0].header, EVENT.paymentsRecorded).entry, source.id) : undefined,
   );
   requireValid(!record || record.transactionId === status.id, `the payment record is not of transaction ${status.id}`);
-  const signers = headers.map(({ ledgerId, header }) => {
+  const signed = headers.flatMap(({ ledgerId, header }): { ledgerId: string; header: Header }[] => {
+    const anchor = ledgerId === source.id ? sourceAnchor : destinationAnchor;
+    const link = anchor && verifyLink(anchor, header);
+    if (!link) return [{ ledgerId, header }];
+    const timeoutHeight = status.payment?.timeoutHeight;
+    if (ledgerId === destination.id && status.declined?.height === header.height && timeoutHeight) {
+      status.declined.refundTime = new Date(link.commitTime + Number(timeoutHeight - header.height) * destination.blockIntervalMs);
+    }
+    return link.signed.map((anchorHeader) => ({ ledgerId, header: anchorHeader }));
+  });
+  const distinct = signed.filter(({ header }, index) => header !== signed[index + 1]?.header);
+  const signers = distinct.map(({ ledgerId, header }) => {
     const sets = new KnownSets(ledgerId === source.id ? source : destination);
     const chain = new SetChain(sets);
     for (const encodedChange of ledgerId === source.id ? file.sourceChanges : file.destinationChanges) {

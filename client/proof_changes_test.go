@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package client_test
 
 import (
@@ -10,7 +8,7 @@ import (
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 )
 
-func TestKnownBugProofCarriesAnUnsignedSetChange(t *testing.T) {
+func TestProofCarriesNoUnsignedSetChange(t *testing.T) {
 	n := startNetwork(t)
 	n.replaceValidators(4)
 	template := n.Kestrel.GetHeaderTemplate(n.Kestrel.Height() - 1)
@@ -30,5 +28,5 @@ func TestKnownBugProofCarriesAnUnsignedSetChange(t *testing.T) {
 
 	n.config.Ledgers[0].Validators = genesisValidators
 	_, err := proof.Verify(n.config)
-	require.NoError(t, err, "BUG: one endpoint made the proof invalid for a network file with the genesis validators")
+	require.NoError(t, err, "one endpoint made the proof invalid for a network file with the genesis validators")
 }
