@@ -13,3 +13,5 @@ is split at a later block whose page is readable. Each split takes at most the u
 
 **Cost.** After an outage during that first read, `cursor` passes blocks that are still in `pending_ranges`. A range whose first and last blocks are both unreadable
 is not split by reads, and stays pending.
+
+**Superseded** by [clients-read-archives.md](clients-read-archives.md).

@@ -12,3 +12,5 @@ gateway that does not answer at that moment.
 **Test.** `TestNewDatabaseStartsAtTheOldestBlockOfAnyEndpoint`.
 
 **Cost.** If the start is below a range that no endpoint has, the exchange stops there with `ErrHistoryPruned`.
+
+**Superseded** by [clients-read-archives.md](clients-read-archives.md).

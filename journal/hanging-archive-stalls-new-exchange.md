@@ -15,3 +15,5 @@ Ranges were also still pending 75 s after the archive had healed. By the code, t
 **Test.** `TestHangingArchiveDelaysOnlyItsOwnBlocks`. The tester's case passes.
 
 **Cost.** If a page takes over 8 s, as on a slow link, `cursor` passes blocks that are still in `pending_ranges`. The first search and that timeout still have to fit in the validators' retention.
+
+**Superseded** by [clients-read-archives.md](clients-read-archives.md).

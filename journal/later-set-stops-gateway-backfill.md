@@ -15,3 +15,5 @@ verifies each commit, with the set whose hash the header names. The set changes 
 
 **Cost.** One API field, and a second download of some headers. No hash leads across a gap in every upstream, and upstreams of release 0.2.0 do not supply the
 first set, so those blocks still need the genesis network file. A client with the later file cannot verify the copies, as at any gateway with the genesis file.
+
+**Superseded** by [clients-read-archives.md](clients-read-archives.md).

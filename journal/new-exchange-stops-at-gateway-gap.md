@@ -13,3 +13,5 @@ A start after the last gap would have been simpler, but loses the deposits befor
 **Test.** `TestNewDatabaseReadsEveryRangeOfAHistoryWithGaps`. The tester's case passes.
 
 **Cost.** A database of an earlier release has no such height, so it still stops at a gap.
+
+**Superseded** by [clients-read-archives.md](clients-read-archives.md).

@@ -16,3 +16,5 @@ Pending ranges also end the wait for an endpoint that proves an older block and 
 
 The search for the start needs most gateway operators. Without them the database [starts at the tip](archive-failing-pages-stalls-new-exchange.md), and reads the
 validators' blocks as pending ranges (`TestNewDatabaseDoesNotWaitForTheOnlyGateway`).
+
+**Superseded** by [clients-read-archives.md](clients-read-archives.md).

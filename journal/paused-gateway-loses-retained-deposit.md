@@ -14,3 +14,5 @@ A timeout removes no block from the pending ranges, and records no gap. Both rea
 
 **Cost.** With a silent endpoint, each probe of a pruned height takes 5 s and a block interval, and the oldest blocks are read last. Blocks that the validators prune during that search stay pending
 until an archive answers. The two readers may download a page twice. While a range is pending, even an unverifiable one, its last block is probed every 5 s or more. A range whose last block is unreadable is left to the slower loop.
+
+**Superseded** by [clients-read-archives.md](clients-read-archives.md).

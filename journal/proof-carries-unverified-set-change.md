@@ -9,3 +9,5 @@
 **Fix.** None. The first change is signed by the genesis validators, whose keys neither this network file nor any API method has. Agreement among endpoints cannot replace the check, because each validator stores other signatures of one block. Download the proof with the recipient's network file.
 
 **Test.** `TestKnownBugProofCarriesAnUnsignedSetChange` is an expected failure.
+
+**Superseded** by [clients-read-archives.md](clients-read-archives.md).

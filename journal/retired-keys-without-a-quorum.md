@@ -14,3 +14,5 @@ Such a page now gets no result unless it reaches a quorum of validators.
 **Still open.** Offline `verify`, and a client whose file lists one endpoint in all, accept such a forgery. Their whole input equals that on a network
 whose set never changed, where they must accept it, so no rule can refuse it. A network file that pins the later set refuses the forgery, and every genuine older proof too.
 An expiry of the pinned set would end offline verification of old payments. See `TestKnownBugOfflineProofAcceptsRetiredKeys`. The case of one endpoint was [reclassified](reclassified-known-issues.md).
+
+**Superseded** by [clients-read-archives.md](clients-read-archives.md).

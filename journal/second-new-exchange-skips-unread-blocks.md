@@ -9,3 +9,5 @@
 **Fix.** A first page is stored only in an empty database or at the stored cursor. Otherwise the process continues from that cursor.
 
 **Test.** `TestLaterStartOfASecondProcessSkipsNoBlocks`.
+
+**Superseded** by [clients-read-archives.md](clients-read-archives.md).
