@@ -73,7 +73,7 @@ at about 1,050 ns. Its profile is the balance trie and the credits, in which no 
 
 The last run misses its target before relaying begins. Of its new transfers, 86% missed their slot on the source, and the p99 until saved was 12.1 s over the whole
 run, with 117,000 refusals for overload. Kestrel's blocks were on time, and the same gateways had passed 34,000/s during the halt without a missed slot. In the run at
-10,000/s, 8% missed their slot. The suspected cause is that gateways shed submissions while they download and index the catch-up blocks. That was not confirmed.
+10,000/s, 8% missed their slot. The suspected cause was that gateways shed submissions while they download and index the catch-up blocks. It was [the validators' overload signal](halt-read-as-overload.md).
 
 The scenario gains were not measured for each change by itself.
 

@@ -33,6 +33,8 @@ type DelayLimiter struct {
 	baselineDelays []time.Duration
 	hasRefusals    bool
 	limit          float64
+	// latestDelayRatio is the latest sample's target divided by its delay.
+	latestDelayRatio float64
 }
 
 // GetLimit returns the limit in transactions per second, or 0 if it is inactive.
@@ -51,7 +53,8 @@ func (l *DelayLimiter) AddSample(sample BlockSample) {
 	if len(l.baselineDelays) > 0 {
 		target = max(target, baselineFactor*slices.Min(l.baselineDelays).Seconds())
 	}
-	l.estimates = appendToWindow(l.estimates, sample.Rate*target/delay.Seconds(), sample.WindowLength)
+	l.latestDelayRatio = target / delay.Seconds()
+	l.estimates = appendToWindow(l.estimates, sample.Rate*l.latestDelayRatio, sample.WindowLength)
 	l.limit = max(MinDelayLimit, slices.Max(l.estimates))
 	// A stall lowers sample.Rate too, which must not read as the end of the overload.
 	isLateAndLarge := delay.Seconds() > target && sample.Rate*delay.Seconds() >= MinDelayLimit
@@ -59,6 +62,16 @@ func (l *DelayLimiter) AddSample(sample BlockSample) {
 		l.limit = 0
 	}
 	l.hasRefusals = false
+}
+
+// RecordProcessedRate reports that the block of the latest sample processed rate, which exceeds BlockSample.Rate if it
+// also cleared a backlog. That can raise an active limit, and never activates or lowers one. It requires a sample.
+func (l *DelayLimiter) RecordProcessedRate(rate float64) {
+	latest := &l.estimates[len(l.estimates)-1]
+	*latest = max(*latest, rate*l.latestDelayRatio)
+	if l.limit > 0 {
+		l.limit = max(l.limit, *latest)
+	}
 }
 
 func appendToWindow[T any](window []T, value T, length int) []T {

@@ -1,0 +1,46 @@
+# A halt of the destination was read as an overload of the source
+
+## Problem
+
+After a halt of Osprey with 2.5 million transfers waiting, 30,000 new ones a second had a p99 of 25.7 s, and 86% missed their slot on Kestrel
+([catch-up-budget.md](catch-up-budget.md)). The first guess was that gateways shed submissions while they index the catch-up blocks. It was wrong.
+
+Metrics scraped every 2 s showed that Kestrel's validators refused them, with the limits `block_delay` and `capacity`. Their `mempool_rate_limit` fell from
+40,000 to 5,000 at the repair, and was 25,300 for the following Osprey interval. Both values come from the [overload signal](one-overload-signal.md), which
+multiplies the source's rate by the target delay and divides it by the delay of the destination's block.
+
+- The halt ended 7 s after a slot, which read as a block that 34,000/s had made 7 s late. The window of earlier samples did not help, because they were from
+  before the load, and an idle block estimates a rate of 0.
+- The next block delivered a full lane of the backlog in half a second. All of that time was charged to the 12,000/s that the first limit had let through.
+
+The second fault does not need an outage or a slow machine, because the catch-up budget allows Osprey 2 s of execution and the target delay is 1 s.
+A ledger's own limit had it too, for old deliveries and refunds.
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| No limit while the source has a backlog | A destination that is too slow causes a backlog, so this would end the limit when it is needed. |
+| A catch-up budget below the target delay | It halves the speed of every recovery, and the halt's own header remains. |
+| Count all delivered packets as a ledger's own work | With load in both directions, the destination would never lower its rate, and the source would bear the whole reduction. |
+| No sample for the first header after a stall, and each delay divided by the work that its block did | Chosen. The others were not built. |
+
+A stall is a loss of at least the longer block interval between two headers. Two in a row are sampled, so a destination whose blocks always overrun still limits its source.
+The work of the destination's block is the number of packets that the source then acknowledges. A ledger's own work includes its refunds and the deliveries that are not recent.
+That correction only raises a limit.
+
+The first version corrected the sample as the acknowledgements arrived. On a busy machine they took three Kestrel blocks, with limits of 16,300 and 30,400
+meanwhile. While more than two intervals' transfers are unsettled, the sample now waits for half an interval.
+
+## Results
+
+Each row is one run of 2+4 validators and two gateways on 12 cores of a shared machine. The runs did not have the same competition.
+
+| Version | Load average | New transfers: p99, maximum | Missed source slots of 779,000 | Refusals |
+|---|---|---|---|---|
+| Before | about 90 | 19.4 s, 22.2 s | 617,000 | 114,000 |
+| Stalls skipped, and delays divided by the work | up to 320 | 17.4 s, 17.8 s | 78,000 | 16,000 |
+| Also waiting for the acknowledgements | about 300 | 17.2 s, 17.5 s | 225,000 | 31,000 |
+
+In both later runs a test suite competed for the cores, and Kestrel's own blocks were up to 0.9 s late. The last run's limit fell only in two of the
+scrapes, to different values on the two validators, as a ledger's own delay causes it.
