@@ -15,6 +15,11 @@ func TestCreditOfALargeBlockDoesNotWaitForItsBodies(t *testing.T) {
 	ctx := newTestContext(t)
 	const transfersPerBlock = 48 * 1000
 	network := startFakeNetwork(t, syntheticShape{batchesPerBlock: 48, packetsPerBatch: 1000}, 1)
+	// Like real validators, the fake ones have a block before they announce it. Otherwise the gateway would seem to lag.
+	for _, ledger := range network.ledgers {
+		ledger.getBlock(2)
+		ledger.getBlock(3)
+	}
 	g := startGateway(t, Options{Network: network.file})
 	g.waitForCoverage(ctx, t, isCurrentWith(eventlog.HeightRange{First: 1, Last: 1}))
 
@@ -26,7 +31,8 @@ func TestCreditOfALargeBlockDoesNotWaitForItsBodies(t *testing.T) {
 	requireNextState(t, stream, "UNKNOWN")
 	network.setHeights(1, 3)
 	for stream.Msg().GetState() != proofrelayv1.TransactionState_TRANSACTION_STATE_CREDITED {
-		require.True(t, stream.Receive(), "the stream ended")
+		hasMessage := stream.Receive()
+		require.True(t, hasMessage, "the stream ended: %v", stream.Err())
 	}
 	require.Equal(t, lightclient.OutcomeCredited, verifyTransferProof(t, network.file, stream.Msg().GetProof()).Outcome)
 	g.waitForCoverage(ctx, t, isCurrentWith(eventlog.HeightRange{First: 1, Last: 1}))

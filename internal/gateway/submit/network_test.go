@@ -211,3 +211,9 @@ func corruptSignature(signed []byte) []byte {
 	corrupted[len(corrupted)-10]++
 	return corrupted
 }
+
+func (n *fakeNetwork) listRequestSizes() []int {
+	n.stateMutex.Lock()
+	defer n.stateMutex.Unlock()
+	return slices.Clone(n.requestSizes)
+}

@@ -69,7 +69,7 @@ func TestInvalidTransactionsNeverReachAValidator(t *testing.T) {
 		} {
 			require.Equal(t, []protocol.Code{code}, n.submitForCodes(abuserAddress, encoded))
 		}
-		require.Empty(t, n.requestSizes)
+		require.Empty(t, n.listRequestSizes())
 		// The forged copy had the same ID, and must not displace the real transaction.
 		require.Equal(t, oneAccepted, n.submitForCodes(walletAddress, valid))
 		require.Len(t, n.pooled, 1)
@@ -83,7 +83,7 @@ func TestWalletsDoNotWaitForTheVerificationOfApprovals(t *testing.T) {
 		n.submitForCodes(walletAddress, signSends(1, 2)...)
 		require.NoError(t, submission.Wait(t.Context()))
 		synctest.Wait()
-		require.Subset(t, n.requestSizes, []int{1, 2})
+		require.Subset(t, n.listRequestSizes(), []int{1, 2})
 	})
 }
 
@@ -95,7 +95,7 @@ func TestWalletsShareOneRequestAndAHeavyClientGetsItsOwn(t *testing.T) {
 		}
 		time.Sleep(2 * copyDelay)
 		synctest.Wait()
-		require.ElementsMatch(t, []int{30, 100, 30, 100}, n.requestSizes, "each batch is sent once and copied once")
+		require.ElementsMatch(t, []int{30, 100, 30, 100}, n.listRequestSizes(), "each batch is sent once and copied once")
 	})
 }
 
@@ -107,10 +107,10 @@ func TestForwardedTransactionsWaitForTheFirstValidatorsBroadcast(t *testing.T) {
 		n.SubmitForwarded(walletAddress, signSends(1, 1))
 		time.Sleep(broadcastDelay)
 		synctest.Wait()
-		require.Empty(t, n.requestSizes)
+		require.Empty(t, n.listRequestSizes())
 		time.Sleep(copyWindow)
 		synctest.Wait()
-		require.Equal(t, []int{2}, n.requestSizes)
+		require.Equal(t, []int{2}, n.listRequestSizes())
 		n.commitBlock()
 		require.Contains(t, n.executed, forwarded.ID())
 		n.requireNothingHeld()
@@ -124,7 +124,7 @@ func TestConsecutiveBatchesShareTheirCopy(t *testing.T) {
 		}
 		time.Sleep(copyDelay)
 		synctest.Wait()
-		require.Equal(t, []int{1, 1, 1, 3}, n.requestSizes)
+		require.Equal(t, []int{1, 1, 1, 3}, n.listRequestSizes())
 	})
 }
 
@@ -138,7 +138,7 @@ func TestBusyGatewaySendsFewerRequestsAndMissesNoSlot(t *testing.T) {
 		}
 		n.commitBlock()
 		require.Len(t, n.executed, walletCount)
-		require.Less(t, len(n.requestSizes), 170, "batches of maxFlushDelay and their copies would be about 250")
+		require.Less(t, len(n.listRequestSizes()), 170, "batches of maxFlushDelay and their copies would be about 250")
 	})
 }
 
@@ -236,7 +236,7 @@ func TestWalletsReachAnUpstreamGatewayInLightRequests(t *testing.T) {
 		}
 		time.Sleep(2 * maxFlushDelay)
 		synctest.Wait()
-		require.ElementsMatch(t, []int{maxLightWeight, 1}, n.requestSizes)
+		require.ElementsMatch(t, []int{maxLightWeight, 1}, n.listRequestSizes())
 	})
 }
 
@@ -245,7 +245,7 @@ func TestOverloadedSenderIsRefusedBeforeVerification(t *testing.T) {
 		n.refuseAccount0(protocol.CodeOverloaded)
 		n.submitForCodes(walletAddress, slices.Repeat([][]byte{signSend(0)}, 2100)...)
 		require.Equal(t, []protocol.Code{protocol.CodeOverloaded, ""}, n.submitForCodes(walletAddress, signSend(0), signSend(1)))
-		require.Equal(t, []int{2100, 2100, 1}, n.requestSizes)
+		require.Equal(t, []int{2100, 2100, 1}, n.listRequestSizes())
 	})
 }
 
