@@ -140,7 +140,7 @@ func FindFault(err error) *FileError {
 		err = unavailable.causes[0]
 	}
 	fault, _ := errors.AsType[*FileError](err)
-	if _, hasFailed := errors.AsType[requestError](err); hasFailed && !errors.Is(err, fs.ErrNotExist) {
+	if isFailedRequest(err) {
 		return nil
 	}
 	return fault

@@ -72,6 +72,18 @@ type requestError struct{ error }
 
 func (e requestError) Unwrap() error { return e.error }
 
+// isFailedRequest reports whether err leaves open that the source has the file.
+func isFailedRequest(err error) bool {
+	_, hasFailed := errors.AsType[requestError](err)
+	return hasFailed && !errors.Is(err, fs.ErrNotExist)
+}
+
+// HasEverySourceAnswered reports whether err is an ErrUnavailable for which each source lacked the data or sent invalid data.
+func HasEverySourceAnswered(err error) bool {
+	unavailable, isUnavailable := errors.AsType[*unavailableError](err)
+	return isUnavailable && !slices.ContainsFunc(unavailable.causes, isFailedRequest)
+}
+
 // finalError ends sourceList.try with err, because no other source can change it.
 type finalError struct{ err error }
 

@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"context"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -45,13 +47,25 @@ func TestCopiedBatchOfAnArchiveExplainsTheRefundOfALostBlock(t *testing.T) {
 	// A gateway with a retention stores the batch without its block, as one of an earlier release did.
 	expired := startGateway(t, Options{Network: network.file, Upstreams: []string{complete.url}, Retention: time.Millisecond})
 	expired.waitForRefundStatement(ctx, t)
-	upstreamURL := startPrunedProxy(t, expired.url, func(query *proofrelayv1.GetBlockEventsRequest) bool {
+	prunedURL := startPrunedProxy(t, expired.url, func(query *proofrelayv1.GetBlockEventsRequest) bool {
 		return query.GetFirstHeight() <= refundedSourceHeight
+	})
+	var isRecovered atomic.Bool
+	var refusalCount atomic.Int32
+	upstreamURL := startFilteringProxy(t, prunedURL, func(path string) bool {
+		return strings.HasSuffix(path, ".batch") && !isRecovered.Load() && refusalCount.Add(1) > 0
 	})
 	registry := prometheus.NewRegistry()
 	g := startGateway(t, Options{Network: network.file, Upstreams: []string{upstreamURL}, Registry: registry})
 	g.waitForCoverage(ctx, t, hasKestrelHeights(refundHeight, refundHeight))
-	require.NotEqual(t, connect.CodeOutOfRange, connect.CodeOf(g.requestRefundStatement(ctx)))
+	require.NoError(t, poll.WaitUntil(ctx, 20*time.Millisecond, func() bool {
+		isRepeated := refusalCount.Load() >= 2
+		require.Equal(t, connect.CodeUnavailable, connect.CodeOf(g.requestRefundStatement(ctx)), "the upstream may have the batch")
+		require.Positive(t, sumBackfillBlocks(t, registry))
+		return isRepeated
+	}))
+
+	isRecovered.Store(true)
 	waitForBackfill(ctx, t, registry)
 	require.NoError(t, g.requestRefundStatement(ctx))
 }
@@ -64,10 +78,14 @@ func TestGatewayWithRetentionCopiesTheRefundedBatchOfAnExpiredBlock(t *testing.T
 	t.Parallel()
 	ctx := newTestContext(t)
 	network, archive := startRefundNetwork(ctx, t, false)
-	g := startGateway(t, Options{Network: network.file, Upstreams: []string{archive.url}, Retention: time.Millisecond})
-	g.waitForRefundStatement(ctx, t)
-	_, err := g.getKestrelService().GetHeader(ctx, connect.NewRequest(&proofrelayv1.GetHeaderRequest{Height: refundedSourceHeight}))
-	require.Equal(t, connect.CodeOutOfRange, connect.CodeOf(err), "the block has expired")
+	for _, upstreams := range [][]string{nil, {archive.url}} {
+		registry := prometheus.NewRegistry()
+		g := startGateway(t, Options{Network: network.file, Upstreams: upstreams, Retention: time.Millisecond, Registry: registry})
+		g.waitForCoverage(ctx, t, hasKestrelHeights(refundHeight, refundHeight))
+		waitForBackfill(ctx, t, registry)
+		require.Equal(t, connect.CodeOutOfRange, g.requestHeader(ctx, refundedSourceHeight), "the block has expired")
+		require.NoError(t, g.requestRefundStatement(ctx), "upstreams are %v", upstreams)
+	}
 }
 
 func TestDeliveryExplainsTheRefundOfAPrunedBatch(t *testing.T) {

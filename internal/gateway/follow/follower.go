@@ -96,8 +96,8 @@ type Follower struct {
 	firstHeight atomic.Uint64
 	// unservedHeights holds the heights that were still missing after the last pass.
 	unservedHeights atomic.Pointer[eventlog.Ranges]
-	// triedSettlements is immutable once it is stored.
-	triedSettlements atomic.Pointer[map[*protocol.BatchSettled]bool]
+	// lostSettlements is true for each settlement whose batch no upstream has. It is immutable once it is stored.
+	lostSettlements atomic.Pointer[map[*protocol.BatchSettled]bool]
 	// recentSlot is held while recent blocks are copied, or blocks are removed.
 	recentSlot *semaphore.Weighted
 	// hasAccumulator is used only by syncFiles.

@@ -14,7 +14,6 @@ import (
 	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/gateway/upstream"
 	"github.com/proofrelay/proofrelay/internal/poll"
-	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // Every height below the tip that the index lacks is pending, whatever the cause: a new or restored directory, an
@@ -250,64 +249,4 @@ func (f *Follower) copyOldBlocks(
 		}
 	}
 	return oldGaps, nil
-}
-
-// explainSettlements stores the batches of settlements from before protocol version 4 whose saving blocks are lost or
-// expired. Such a settlement names no account or amount.
-func (f *Follower) explainSettlements(ctx context.Context, archives *upstream.Archives, anchor *archive.Anchor) error {
-	settlements := f.Index.ListUnexplainedSettlements()
-	tried := make(map[*protocol.BatchSettled]bool)
-	for _, settled := range settlements {
-		tried[settled] = true
-		sent, err := f.Index.FindDeliveredBatch(&settled.Batch)
-		if err != nil {
-			return err
-		}
-		if sent == nil {
-			sent = f.downloadSentBatch(ctx, archives, anchor, settled.Batch)
-		}
-		if sent == nil {
-			continue
-		}
-		if err := f.Index.AddCopiedBatch(sent); err != nil {
-			return err
-		}
-	}
-	if archives.HasEveryUpstream {
-		f.triedSettlements.Store(&tried)
-	}
-	return nil
-}
-
-// ListPendingBatchHeights returns the heights that sent the unexplained settlements' batches, except those that a pass
-// has requested from every upstream.
-func (f *Follower) ListPendingBatchHeights() (heights eventlog.Ranges) {
-	tried := f.triedSettlements.Load()
-	for _, settled := range f.Index.ListUnexplainedSettlements() {
-		if height := settled.Batch.SourceHeight; tried == nil || !(*tried)[settled] {
-			heights = heights.Union(eventlog.HeightRange{First: height, Last: height})
-		}
-	}
-	return heights
-}
-
-// downloadSentBatch returns nil if no archive serves batch.
-func (f *Follower) downloadSentBatch(ctx context.Context, archives *upstream.Archives, anchor *archive.Anchor, batch protocol.BatchHeader) *protocol.BatchSent {
-	if !archives.Claimed.Contains(batch.SourceHeight) {
-		sent, _ := archives.ReadCopiedBatch(ctx, batch)
-		return sent
-	}
-	block, err := archives.ReadBlock(ctx, anchor, batch.SourceHeight, []protocol.EventKind{protocol.EventBatchSent})
-	if err != nil {
-		f.logDownloadFailure(batch.SourceHeight, err)
-		return nil
-	}
-	for _, encoded := range block.Events {
-		if id, _ := encoded.GetBatchID(); encoded.Body != nil && id == batch.BatchID {
-			event, _ := protocol.DecodeEvent(encoded.Kind, encoded.Body)
-			sent, _ := event.(*protocol.BatchSent)
-			return sent
-		}
-	}
-	return nil
 }
