@@ -1,6 +1,6 @@
 # Differing copies of an unsettled batch stalled a gateway's backfill
 
-**Superseded** by [A gateway is an archive](gateway-is-an-archive.md), which removed this mechanism.
+**Superseded** by [A gateway is an archive](gateway-is-an-archive.md), which removed the stalled backfill. `GetSentBatch` still refuses such copies, which upgraded gateways keep and serve. Its remaining callers are `relayer --once` and the search for declined predecessors.
 
 - **Found by:** an independent tester (a model).
 - **Symptom:** `proofrelay_gateway_backfill_blocks` stayed at 1 with two healthy upstreams. One had copied a batch before its partial settlement, and one after it.

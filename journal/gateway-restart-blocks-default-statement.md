@@ -1,6 +1,6 @@
 # After a gateway's restart, one failed validator stops statements without a start
 
-**Superseded** by [A gateway is an archive](gateway-is-an-archive.md), which removed this mechanism.
+**Superseded** by [A gateway is an archive](gateway-is-an-archive.md), which stores the gaps from before protocol version 4 across restarts.
 
 **Found by** an independent tester (a model). A regression of [the header for failed upstreams](gateway-reports-uncopied-blocks-as-pruned.md).
 
@@ -12,4 +12,7 @@ row and exited with code 4, instead of the retained rows and code 10.
 
 **Fix.** Not tried. The header stays, because it prevents a missed deposit. An explicit `--from` works.
 
-**Test.** The expected failure `gateway-restart-blocks-default-statement`.
+**Test.** `TestGapIsOutOfRangeOnceEveryUpstreamHasAnsweredAndStaysSoAfterARestart`.
+
+**Remaining.** For lost blocks of version 4, the same statement now fails with or without a restart, because no client concludes from silence that such a block is gone.
+Release 0.3.0 documented the retained rows and code 10, so an independent reader (a model) kept this listed as a withdrawn promise: `lost-blocks-stop-default-statement`.
