@@ -40,9 +40,6 @@ func ReadSystemClock() time.Duration { return readSystemClock() }
 // Since returns the time that has elapsed since start.
 func Since(start Time) time.Duration { return Now().Sub(start) }
 
-// Until returns the time that remains until deadline.
-func Until(deadline Time) time.Duration { return deadline.Sub(Now()) }
-
 // Add returns t+duration.
 func (t Time) Add(duration time.Duration) Time { return Time{t.sinceOrigin + duration} }
 
