@@ -1,4 +1,4 @@
 package apilimits
 
-// UpstreamFailedHeader accompanies a gateway's out_of_range for a block while an upstream endpoint that may have it fails.
+// UpstreamFailedHeader accompanies the out_of_range of a gateway of release 0.3.0 while an upstream endpoint that may have the block fails.
 const UpstreamFailedHeader = "Proofrelay-Upstream-Failed"
