@@ -175,6 +175,17 @@ func TestDroppingGatewayWithInvalidReceiptDoesNotDelayTheCredit(t *testing.T) {
 				require.Equal(t, []string{"GetTips", "WatchTransaction", "WatchTransaction", "GetTips", "GetBalances"}, g.listRequests())
 				require.Equal(t, 2, g.dialCount)
 			})
+			// A caller that waits for the inclusion loses no slot of the source either.
+			synctest.Test(t, func(t *testing.T) {
+				g := newKeyedGateways(transfer, gatewayBehavior{dropsSubmissions: true, alterReceipt: alter})
+				source := g.openWallet(t)
+				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+				defer cancel()
+				require.NoError(t, g.sdk.Connect(ctx))
+				_, err := source.SubmitAndWait(ctx, g.signed, client.WaitOptions{Until: client.StateSaved})
+				require.NoError(t, err)
+				require.Equal(t, savedTime, g.getOffset())
+			})
 		})
 	}
 }

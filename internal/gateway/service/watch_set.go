@@ -9,6 +9,7 @@ import (
 
 	"github.com/proofrelay/proofrelay/internal/gateway/mirror"
 	"github.com/proofrelay/proofrelay/internal/poll"
+	"github.com/proofrelay/proofrelay/internal/trust"
 )
 
 const (
@@ -71,17 +72,42 @@ func (g *Gateway) checkWatches(watches []*Watch) {
 	getLagError := func(ledger *mirror.Ledger) error { return lagErrors[slices.Index(g.ledgers[:], ledger)] }
 	// A gateway that lags because it is saturated keeps its watches, since they would saturate the next one.
 	toleratesLag := g.capacity.IsSaturated()
+	hasLostRoute := g.hasLostRoute(lagErrors)
 	for _, w := range watches {
 		// A wallet that expects evidence asks others once it gets none. If the ledger is down, they are no better, and this
-		// watch pushes the result without a further request.
+		// watch pushes the result without a further request. But one that has backed off asks them only rarely.
 		w.applyStep(func() error {
-			err := w.checkProgress(getLagError, toleratesLag || w.explanation != nil)
+			err := w.checkProgress(getLagError, toleratesLag || (w.explanation != nil && !hasLostRoute))
 			if err == nil {
 				w.submitHeld()
 			}
 			return err
 		})
 	}
+}
+
+// hasLostRoute reports whether the gateway lags by its own fault: on both ledgers, neither of which reports a halt, or on
+// one of which all confirming operators have two later blocks. They may get the first block after a halt a moment
+// earlier, which must not move every waiting wallet. lagErrors has an entry for each ledger.
+func (g *Gateway) hasLostRoute(lagErrors [2]error) bool {
+	var confirmations []*trust.Confirmation
+	if g.Operator != nil {
+		confirmations = g.Operator.GetTipConfirmations()
+	}
+	lostCount := 0
+	for index, ledger := range g.ledgers {
+		if lagErrors[index] == nil || ledger.Follower.IsHalted() {
+			continue
+		}
+		isNearOwnTip := func(confirmation *trust.Confirmation) bool {
+			return trust.FindTip(confirmation.GetTips(), ledger.ID()).GetHeight() <= ledger.Source.GetTipHeight()+1
+		}
+		if len(confirmations) > 0 && !slices.ContainsFunc(confirmations, isNearOwnTip) {
+			return true
+		}
+		lostCount++
+	}
+	return lostCount == len(g.ledgers)
 }
 
 // forEachBlock calls handle at once and after each new block of ledger, until ctx ends. It skips blocks during a call.
