@@ -1,12 +1,12 @@
 import { decodeWhole, Reader, requireValid } from "./codec.ts";
 import { decodeHeader, type Header, verifyHeader } from "./header.ts";
-import { type Network, selectRoute } from "./network.ts";
+import { type LedgerConfig, type Network, selectRoute } from "./network.ts";
 import { addRecord, readPaymentRecord } from "./payment-id.ts";
 import { readAnchor, verifyLink } from "./proof-anchor.ts";
 import { KnownSets, MAX_SET_CHANGES, SetChain } from "./set-chain.ts";
 import type { Milestone, Status } from "./status.ts";
 import { EVENT, readEntry, readTransferProof } from "./transfer-proof.ts";
-import type { Validator } from "./validators.ts";
+import { type Validator, ValidatorSet } from "./validators.ts";
 
 /** The validator set that signed one block. */
 export interface SigningSet extends Milestone {
@@ -47,16 +47,41 @@ export function verifyProofFile(network: Network, contents: Uint8Array): Verifie
   });
   const distinct = signed.filter(({ header }, index) => header !== signed[index + 1]?.header);
   const signers = distinct.map(({ ledgerId, header }) => {
-    const sets = new KnownSets(ledgerId === source.id ? source : destination);
-    const chain = new SetChain(sets);
-    for (const encodedChange of ledgerId === source.id ? file.sourceChanges : file.destinationChanges) {
-      const change = decodeHeader(encodedChange);
-      if (change.height <= header.height) chain.applyChange(change);
-    }
-    chain.requireComplete(header);
-    const set = sets.getSet(header.validatorsHash);
-    verifyHeader(header, sets.ledger, set);
+    const isSource = ledgerId === source.id;
+    const set = verifyOffline(isSource ? source : destination, (isSource ? file.sourceChanges : file.destinationChanges).map(decodeHeader), header);
     return { ledgerId, height: header.height, hash: set.hash, validators: set.members };
   });
   return { ...(record ? addRecord(status, record) : status), signers };
+}
+
+/**
+ * Returns the signers of header. It refuses a set that the network file shows to have retired: one before its checkpoint or,
+ * without a checkpoint, before its validators. As online, more than a third of the checkpoint's set suffices among the voters.
+ */
+function verifyOffline(ledger: LedgerConfig, changes: Header[], header: Header): ValidatorSet {
+  const { checkpoint } = ledger;
+  const checkpointSet = checkpoint && new ValidatorSet(checkpoint.validators);
+  if (checkpointSet) {
+    let signers = checkpointSet;
+    let changeHeight = checkpoint.height;
+    for (const change of changes) {
+      if (change.height <= changeHeight || change.height >= header.height || change.nextValidatorsHash === change.validatorsHash) continue;
+      verifyHeader(change, ledger, signers);
+      signers = new ValidatorSet(change.nextValidators);
+      changeHeight = change.height;
+    }
+    if (signers.hash === header.validatorsHash) {
+      verifyHeader(header, ledger, signers);
+      return signers;
+    }
+  }
+  const sets = new KnownSets({ ...ledger, checkpoint: undefined });
+  const chain = new SetChain(sets);
+  for (const change of changes) if (change.height <= header.height) chain.applyChange(change);
+  chain.requireComplete(header);
+  const set = sets.getSet(header.validatorsHash);
+  const voters = verifyHeader(header, ledger, set);
+  const message = `validator set ${set.hash} signed block ${header.height} of ${ledger.id}, but had retired by the checkpoint; download the proof again`;
+  requireValid(checkpointSet?.exceedsThirds(1n, voters) ?? true, message);
+  return set;
 }

@@ -168,6 +168,16 @@ await test("each transfer proof shows its state and its payment", () => {
   assert.throws(() => sdk.verifyProofFile(network, buildProofFile(vectors.transfer_proofs.saved, "osprey")), /does not follow/);
 });
 
+await test("a proof file needs signers that had not retired by the checkpoint", () => {
+  const verifyWith = (validators: sdk.Validator[], checkpointValidators: sdk.Validator[]) => {
+    const checkpoint = { height: 9n, setChainHash: "1".repeat(64), validators: checkpointValidators };
+    return sdk.verifyProofFile({ ...network, ledgers: [{ ...kestrel, validators, checkpoint }, osprey] }, buildProofFile(vectors.transfer_proofs.saved)).state;
+  };
+  assert.equal(verifyWith(osprey.validators, kestrel.validators), "saved");
+  assert.equal(verifyWith(kestrel.validators, [...kestrel.validators, ...osprey.validators]), "saved");
+  assert.throws(() => verifyWith(kestrel.validators, [kestrel.validators[0], ...osprey.validators]), /had retired by the checkpoint/);
+});
+
 await test("no changed or missing byte of a proof gives another result", () => {
   const file = buildProofFile(vectors.transfer_proofs.credited);
   const expected = sdk.verifyProofFile(network, file);
