@@ -20,6 +20,7 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/proofrelay/proofrelay/internal/archive/layout"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -68,6 +69,11 @@ func (a *Anchor) GetLastOldHeight() uint64 {
 
 // IsBeforeAccumulator reports whether height is at most GetLastOldHeight.
 func (a *Anchor) IsBeforeAccumulator(height uint64) bool { return height <= a.GetLastOldHeight() }
+
+// getLastInlineHeight is layout.GetLastInlineHeight, at most the anchor's height.
+func (a *Anchor) getLastInlineHeight() uint64 {
+	return min(layout.GetLastInlineHeight(a.Accumulator.FirstHeight), a.Header.Height())
+}
 
 // BuildAnchor returns the anchor from readEntry, which returns a verified header and the value of key under it, or nil.
 func BuildAnchor(readEntry func(key []byte) (header *lightclient.Header, value []byte, err error)) (*Anchor, error) {

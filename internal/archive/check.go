@@ -73,7 +73,9 @@ func (c Check) Run(ctx context.Context) (*CheckReport, error) {
 		report.OldGaps = report.OldGaps.Overlap(sealed.Complement(oldHeights)) // A sealed block exists.
 	}
 	expected := report.OldGaps.Complement(report.Heights)
-	commits := eventlog.Ranges(manifest.Commits).Intersect(report.Heights)
+	// A node that restores from this copy needs the commit of each block, whatever the manifest lists.
+	signedApart := eventlog.HeightRange{First: c.Anchor.getLastInlineHeight() + 1, Last: report.Heights.Last}
+	commits := eventlog.Ranges(manifest.Commits).Merge(claimed.Intersect(signedApart)).Intersect(report.Heights)
 	var doneCount uint64
 	advance := func(heightCount uint64) {
 		if doneCount += heightCount; c.ReportProgress != nil {

@@ -119,3 +119,13 @@ func TestSealVerifiesBlocksBelowAGapWithoutTheirValidators(t *testing.T) {
 	lacking := h.buildStore(t, stored[1:]...)
 	require.Equal(t, []string{layout.Blocks.FormatSegmentName(1, layout.PartialSuffix)}, listFaults(t, h.newCheck(lacking, store)))
 }
+
+// A gateway that has lost its history cannot use blocks without their commits.
+func TestCheckNamesCommitsThatTheManifestOmits(t *testing.T) {
+	h := buildHistory(archivetest.Options{ActivationHeight: 200}, testBlockCount)
+	unsigned := h.buildStore(t, eventlog.HeightRange{First: 1, Last: 2 * layout.SegmentBlocks})
+	for _, block := range h.blocks[2*layout.SegmentBlocks:] {
+		require.NoError(t, unsigned.Append(&archive.Block{Header: block.Header.RemoveVotes(), Events: block.Events}))
+	}
+	require.Equal(t, []string{layout.Commits.FormatSegmentName(testBlockCount, layout.SealedSuffix)}, listFaults(t, h.newCheck(unsigned)))
+}

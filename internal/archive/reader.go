@@ -218,7 +218,7 @@ func (r *Reader) readBlock(ctx context.Context, query query, segment *segmentRea
 	if err := r.verifyHash(ctx, query.anchor, header, r.options.TrustCommit); err != nil {
 		return nil, err
 	}
-	needsVotes := query.series == layout.Commits || query.anchor.IsBeforeAccumulator(height)
+	needsVotes := query.series == layout.Commits || height <= query.anchor.getLastInlineHeight()
 	if r.options.CheckCommit != nil && (needsVotes || header.HasVotes()) {
 		if err := r.options.CheckCommit(ctx, header); err != nil {
 			return nil, fmt.Errorf("the commit of height %d: %w", height, err)

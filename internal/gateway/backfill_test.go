@@ -23,6 +23,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/archive/layout"
 	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/poll"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 func sumBackfillBlocks(t *testing.T, registry *prometheus.Registry) (blockCount float64) {
@@ -144,6 +145,27 @@ func TestGapIsOutOfRangeOnceEveryUpstreamHasAnsweredAndStaysSoAfterARestart(t *t
 	g = startGateway(t, options)
 	g.waitForCoverage(ctx, t, hasBothRanges)
 	require.Equal(t, connect.CodeOutOfRange, g.requestHeader(ctx, 100))
+}
+
+func TestStatementWithoutAStartSkipsNoPendingHeight(t *testing.T) {
+	t.Parallel()
+	ctx := newTestContext(t)
+	old, network, hasBothRanges := startGatewayWithGap(ctx, t)
+	var isUp atomic.Bool
+	upstreams := []string{old.url, startFilteringProxy(t, old.url, func(string) bool { return false })}
+	upstreams = append(upstreams, startFilteringProxy(t, old.url, func(string) bool { return !isUp.Load() }))
+	g := startGateway(t, Options{Network: network.file, Upstreams: upstreams})
+	g.waitForCoverage(ctx, t, hasBothRanges)
+	requestStatement := func(firstHeight uint64) error {
+		query := &proofrelayv1.GetStatementRequest{Address: protocol.FormatAddress("kestrel", protocol.Address{1}), FirstHeight: firstHeight, LastHeight: 300}
+		_, err := g.GetStatement(ctx, connect.NewRequest(query))
+		return err
+	}
+	require.NoError(t, requestStatement(300))
+	require.ErrorContains(t, requestStatement(0), "unavailable: the gateway is still copying heights 41 to 289")
+	// The statement may start after a gap from before protocol version 4.
+	isUp.Store(true)
+	require.NoError(t, poll.WaitUntil(ctx, 20*time.Millisecond, func() bool { return requestStatement(0) == nil }))
 }
 
 // requestHeader returns the code of a request for Kestrel's header at height, which is 0 after success.

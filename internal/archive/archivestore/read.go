@@ -18,7 +18,7 @@ func (s *Store) GetRanges() eventlog.Ranges { return s.blocks.getRanges() }
 
 // GetSignedRanges returns the heights of GetRanges that also have a commit.
 func (s *Store) GetSignedRanges() eventlog.Ranges {
-	inline := eventlog.HeightRange{First: 1, Last: getLastInlineHeight(s.firstHeight.Load())}
+	inline := eventlog.HeightRange{First: 1, Last: layout.GetLastInlineHeight(s.firstHeight.Load())}
 	return s.GetRanges().Overlap(s.commits.getRanges().Union(inline))
 }
 
@@ -109,7 +109,8 @@ func (s *Store) GetHeader(height uint64) (*lightclient.Header, error) {
 // GetSignedHeader returns the encoded header at a height of GetSignedRanges, with its commit.
 func (s *Store) GetSignedHeader(height uint64) ([]byte, error) {
 	getHead := s.commits.readHead
-	if height <= getLastInlineHeight(s.firstHeight.Load()) {
+	// After the loss of the manifest, the first height is unknown until SetFirstHeight.
+	if height <= layout.GetLastInlineHeight(s.firstHeight.Load()) && !s.commits.getRanges().Contains(height) {
 		getHead = s.GetHead
 	}
 	head, err := getHead(height)

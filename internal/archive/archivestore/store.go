@@ -147,7 +147,7 @@ func (s *Store) visitHeaders(ranges eventlog.Ranges, visit func(*lightclient.Hea
 func (s *Store) removeInlineVotes(header *lightclient.Header) error {
 	height := header.Height()
 	partial := s.blocks.partials[layout.GetSegmentHeights(height).First]
-	if partial == nil || !header.HasVotes() || height <= getLastInlineHeight(s.firstHeight.Load()) {
+	if partial == nil || !header.HasVotes() || height <= layout.GetLastInlineHeight(s.firstHeight.Load()) {
 		return nil
 	}
 	events, err := s.ReadEvents(height)
@@ -161,25 +161,13 @@ func (s *Store) removeInlineVotes(header *lightclient.Header) error {
 	return s.blocks.writeRecord(partial, height, record)
 }
 
-// getLastInlineHeight returns the highest height whose block has its commit in its own record.
-func getLastInlineHeight(firstHeight uint64) uint64 {
-	switch firstHeight {
-	case 0:
-		return math.MaxUint64
-	case 1:
-		return 0 // The ledger began at version 4.
-	default:
-		return firstHeight
-	}
-}
-
 // splitHeader stores the hash and the commit of a block of the accumulator, and returns the header for its own record.
 func (s *Store) splitHeader(firstHeight uint64, header *lightclient.Header) ([]byte, error) {
 	leaf := protocol.BlockLeaf{Height: header.Height(), BlockHash: header.Hash()}
 	if err := s.files.writeLeaf(layout.AccumulatorTree, leaf.Height-firstHeight, leaf.Hash()); err != nil {
 		return nil, err
 	}
-	if leaf.Height <= getLastInlineHeight(firstHeight) {
+	if leaf.Height <= layout.GetLastInlineHeight(firstHeight) {
 		return header.Encode(), nil
 	}
 	if header.HasVotes() {

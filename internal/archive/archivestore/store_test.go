@@ -364,6 +364,17 @@ func TestArchiveOfAnotherLedgerIsRefusedWithoutItsManifest(t *testing.T) {
 	require.Equal(t, eventlog.Ranges{allHeights}, openStore(t, memory).GetSignedRanges())
 }
 
+func TestHeaderHasItsVotesWhileTheManifestIsLost(t *testing.T) {
+	memory := vfs.NewMem()
+	require.NoError(t, appendBlocks(t, openStore(t, memory), blocks[:9]).Close())
+	require.NoError(t, memory.Remove("archive/"+layout.ManifestName))
+	store, err := archivestore.Open(memory, "archive", chain.Identity)
+	require.NoError(t, err)
+	header, err := store.GetSignedHeader(7)
+	require.NoError(t, err)
+	require.True(t, slices.Equal(blocks[6].Header.Encode(), header), "the header has no votes")
+}
+
 // A periodic copy gets the manifest of a node that has just lost its history, and keeps the earlier segments.
 func TestFillCopiesBlocksThatTheManifestOfAMirrorOmits(t *testing.T) {
 	reference := appendBlocks(t, openStore(t, vfs.NewMem()), blocks)
@@ -402,4 +413,23 @@ func TestStoreSealRepairsADamagedTree(t *testing.T) {
 		}
 		require.True(t, slices.Equal(contents[0], contents[1]), "%s differs", name)
 	}
+}
+
+func TestFillRefusesTheFirstBlockOfTheAccumulatorWithoutItsVotes(t *testing.T) {
+	upgraded := archivetest.NewChain(archivetest.Options{ActivationHeight: 5})
+	signed := upgraded.AppendBlocks(9)
+	firstHeight := upgraded.Anchor.Accumulator.FirstHeight
+	stripped := slices.Clone(signed)
+	stripped[firstHeight-1] = &archive.Block{Header: signed[firstHeight-1].Header.RemoveVotes(), Events: signed[firstHeight-1].Events}
+	var stores []*archivestore.Store
+	for _, stored := range [][]*archive.Block{nil, stripped, signed} {
+		store, err := archivestore.Open(vfs.NewMem(), "archive", upgraded.Identity)
+		require.NoError(t, err)
+		require.NoError(t, store.SetFirstHeight(firstHeight))
+		stores = append(stores, appendBlocks(t, store, stored))
+	}
+	require.NoError(t, stores[0].Fill(t.Context(), newReader(stores[1], stores[2]), upgraded.Anchor, eventlog.HeightRange{First: 1, Last: 9}))
+	header, err := stores[0].GetSignedHeader(firstHeight)
+	require.NoError(t, err)
+	require.True(t, slices.Equal(signed[firstHeight-1].Header.Encode(), header), "the header has no votes")
 }

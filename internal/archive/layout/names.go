@@ -5,6 +5,7 @@ package layout
 import (
 	"errors"
 	"fmt"
+	"math"
 	"regexp"
 
 	"github.com/proofrelay/proofrelay/internal/eventlog"
@@ -45,6 +46,19 @@ const (
 func GetSegmentHeights(height uint64) eventlog.HeightRange {
 	first := height - (height-1)%SegmentBlocks
 	return eventlog.HeightRange{First: first, Last: first + SegmentBlocks - 1}
+}
+
+// GetLastInlineHeight returns the highest height whose block has its commit in its own record, and not in Commits.
+// firstHeight is that of the accumulator, or 0 before protocol version 4.
+func GetLastInlineHeight(firstHeight uint64) uint64 {
+	switch firstHeight {
+	case 0:
+		return math.MaxUint64
+	case 1:
+		return 0 // The ledger began at version 4.
+	default:
+		return firstHeight // The first leaf is the last block before version 4.
+	}
 }
 
 // SplitBySegment returns the parts of heights that lie in one segment each, in ascending order.

@@ -48,7 +48,7 @@ paths:
         A range that is not completely indexed gives status 410, or 503 while the gateway may still copy it.
       parameters:
         - $ref: "#/components/parameters/Address"
-        - {name: first_height, in: query, description: By default the start of the complete history., schema: {$ref: "#/components/schemas/Height"}}
+        - {name: first_height, in: query, description: By default the start of the complete history. That gives 503 while the gateway is copying earlier blocks., schema: {$ref: "#/components/schemas/Height"}}
         - {name: last_height, in: query, description: By default the latest height., schema: {$ref: "#/components/schemas/Height"}}
         - {name: start_time, in: query, description: Inclusive., schema: {$ref: "#/components/schemas/Time"}}
         - {name: end_time, in: query, description: Exclusive., schema: {$ref: "#/components/schemas/Time"}}

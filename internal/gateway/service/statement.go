@@ -72,7 +72,9 @@ func (g *Gateway) GetStatement(
 	errPending := ledger.CheckBatchesCopied(eventlog.HeightRange{Last: cmp.Or(query.Heights.Last, math.MaxUint64)})
 	page, err := ledger.Index.ReadStatement(query)
 	lacksSavingBlock := func(row index.Row) bool { return row.Kind == statement.KindRefund && row.TransactionID.IsZero() }
-	if errors.Is(err, eventlog.ErrPruned) || (err == nil && slices.ContainsFunc(page.Rows, lacksSavingBlock)) {
+	// Without a start, the index begins after the newest missing height. Only a caller's own start may skip a pending one.
+	hasStart := query.Cursor != "" || query.Heights.First != 0 || !query.StartTime.IsZero()
+	if errors.Is(err, eventlog.ErrPruned) || (err == nil && (!hasStart && page.Heights.First > 1 || slices.ContainsFunc(page.Rows, lacksSavingBlock))) {
 		err = cmp.Or(errPending, err)
 	}
 	if err != nil {
