@@ -188,14 +188,17 @@ func TestRestartOnAPrunedNetworkKeepsHistoryAndReportsTheGap(t *testing.T) {
 	require.True(t, hasBothRanges(missing.GetCoverage()[0]))
 
 	query := &proofrelayv1.GetStatementRequest{Address: protocol.FormatAddress("kestrel", protocol.Address{})}
-	page, err := g.GetStatement(ctx, connect.NewRequest(query))
+	var page *connect.Response[proofrelayv1.GetStatementResponse]
+	var err error
+	isAnswered := func() bool {
+		page, err = g.GetStatement(ctx, connect.NewRequest(query))
+		return connect.CodeOf(err) != connect.CodeUnavailable
+	}
+	require.NoError(t, poll.WaitUntil(ctx, 20*time.Millisecond, isAnswered))
 	require.NoError(t, err)
 	require.EqualValues(t, 156, page.Msg.GetFirstHeight(), "block 155 settles a batch of a pruned block")
 	query.FirstHeight = 1
-	require.NoError(t, poll.WaitUntil(ctx, 20*time.Millisecond, func() bool {
-		_, err = g.GetStatement(ctx, connect.NewRequest(query))
-		return connect.CodeOf(err) != connect.CodeUnavailable
-	}))
+	require.NoError(t, poll.WaitUntil(ctx, 20*time.Millisecond, isAnswered))
 	require.Equal(t, connect.CodeOutOfRange, connect.CodeOf(err))
 
 	// A gateway that follows this one also gets the blocks that no validator has.

@@ -136,10 +136,20 @@ func (s *Store) removeUnreadable(ctx context.Context, series *series, height uin
 	return damaged, cmp.Or(series.removeRecords(damaged), s.syncFiles())
 }
 
-// Fill copies the blocks and commits of heights that the store lacks, as far as a source of reader has them.
+// Fill copies the blocks and commits of heights that the store lacks, as far as a source of reader claims to have them.
 // It continues after a block that none serves, and then returns archive.ErrUnavailable, as it does if anything is still
 // missing. reader needs CheckCommit. What Fill has added is durable when it returns.
 func (s *Store) Fill(ctx context.Context, reader *archive.Reader, anchor *archive.Anchor, heights eventlog.HeightRange) error {
+	return s.fillHeights(ctx, reader, anchor, heights, false)
+}
+
+// FillBeyondClaims is Fill that then also asks for the heights that no source claims. A periodic copy takes over the
+// manifest of a node that has lost its history, and keeps that history's segments.
+func (s *Store) FillBeyondClaims(ctx context.Context, reader *archive.Reader, anchor *archive.Anchor, heights eventlog.HeightRange) error {
+	return s.fillHeights(ctx, reader, anchor, heights, true)
+}
+
+func (s *Store) fillHeights(ctx context.Context, reader *archive.Reader, anchor *archive.Anchor, heights eventlog.HeightRange, triesUnclaimed bool) error {
 	if firstHeight := anchor.Accumulator.FirstHeight; firstHeight != 0 {
 		if err := s.SetFirstHeight(firstHeight); err != nil {
 			return err
@@ -150,14 +160,16 @@ func (s *Store) Fill(ctx context.Context, reader *archive.Reader, anchor *archiv
 		return nil
 	}
 	var unavailableErr error
-	// Each claim is followed by itself, so a false one cannot hide a true one. The last pass is for heights that nobody claims:
-	// a periodic copy takes over the manifest of a node that has lost its history, and keeps that history's segments.
+	// Each claim is followed by itself, so a false one cannot hide a true one.
 	manifests := reader.ReadManifests(ctx)
-	unclaimed := eventlog.Ranges{heights}
-	for _, manifest := range manifests {
-		unclaimed = unclaimed.Overlap(eventlog.Ranges(manifest.Blocks).Complement(heights))
+	if triesUnclaimed {
+		unclaimed := eventlog.Ranges{heights}
+		for _, manifest := range manifests {
+			unclaimed = unclaimed.Overlap(eventlog.Ranges(manifest.Blocks).Complement(heights))
+		}
+		manifests = append(manifests, &layout.Manifest{Blocks: layout.Heights(unclaimed), Commits: layout.Heights(unclaimed)})
 	}
-	for _, manifest := range append(manifests, &layout.Manifest{Blocks: layout.Heights(unclaimed), Commits: layout.Heights(unclaimed)}) {
+	for _, manifest := range manifests {
 		err := s.fillClaimed(ctx, reader, anchor, heights, manifest)
 		if err != nil && !errors.Is(err, archive.ErrUnavailable) {
 			return cmp.Or(err, s.Sync())
@@ -168,7 +180,7 @@ func (s *Store) Fill(ctx context.Context, reader *archive.Reader, anchor *archiv
 		return err
 	}
 	if missing := s.GetSignedRanges().Complement(heights); len(missing) > 0 {
-		return cmp.Or(unavailableErr, fmt.Errorf("%w heights %s of ledger %s: none has all their commits", archive.ErrUnavailable, missing, s.identity.LedgerID))
+		return cmp.Or(unavailableErr, fmt.Errorf("%w heights %s of ledger %s: none claims to have them", archive.ErrUnavailable, missing, s.identity.LedgerID))
 	}
 	return nil
 }

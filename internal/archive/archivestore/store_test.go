@@ -386,7 +386,7 @@ func TestFillCopiesBlocksThatTheManifestOfAMirrorOmits(t *testing.T) {
 	for _, manifest := range [][]byte{readFile(t, openStore(t, vfs.NewMem()), layout.ManifestName), nil} {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, layout.ManifestName), manifest, 0o600))
 		store := openStore(t, vfs.NewMem())
-		require.NoError(t, store.Fill(t.Context(), newReader(archive.NewDirectorySource(directory)), chain.Anchor, allHeights))
+		require.NoError(t, store.FillBeyondClaims(t.Context(), newReader(archive.NewDirectorySource(directory)), chain.Anchor, allHeights))
 		requireComplete(t, store, reference)
 	}
 }

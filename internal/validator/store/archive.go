@@ -74,7 +74,7 @@ func (s *Store) FillFromArchives(ctx context.Context, reader *archive.Reader, an
 		}
 		var unavailableErr error
 		for _, gap := range slices.Backward(gaps) {
-			switch err := s.archive.Fill(ctx, reader, anchor, gap); {
+			switch err := s.archive.FillBeyondClaims(ctx, reader, anchor, gap); {
 			case ctx.Err() != nil:
 				return context.Cause(ctx)
 			case errors.Is(err, archive.ErrUnavailable):
