@@ -39,6 +39,8 @@ type absenceTally struct {
 	// every height.
 	attestations  trust.AttestationTally
 	isWindowKnown bool
+	// includedHeight is that of the reference.
+	includedHeight uint64
 	// waitDuration lets an endpoint reach the end of the window, if that is a block which may be only moments old.
 	waitDuration time.Duration
 
@@ -51,7 +53,7 @@ type absenceTally struct {
 }
 
 func newAbsenceTally(ledger *Ledger, reference Reference) *absenceTally {
-	tally := &absenceTally{ledger: ledger, answers: make(map[*Endpoint]transactionAnswer)}
+	tally := &absenceTally{ledger: ledger, includedHeight: reference.includedHeight, answers: make(map[*Endpoint]transactionAnswer)}
 	required := protocol.NonInclusion{LedgerID: ledger.ID(), TransactionID: reference.ID, FirstHeight: 1, LastHeight: math.MaxUint64}
 	if transaction := reference.decodeTransaction(); transaction != nil {
 		required.FirstHeight = transaction.GetFirstValidHeight(ledger.schedule.BlockInterval)

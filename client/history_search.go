@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/proofrelay/proofrelay/protocol"
@@ -22,7 +23,8 @@ func (s inclusionSearch) scanWindow(ctx context.Context, window protocol.NonIncl
 		return slices.ContainsFunc(event.Transactions, func(entry protocol.IncludedTransaction) bool { return entry.ID == id })
 	}
 	for block, err := range l.scanEvents(ctx, window.FirstHeight, min(window.LastHeight, tip.Height()), protocol.EventTransactionsIncluded, protocol.EventSendsExecuted) {
-		if err == nil && slices.ContainsFunc(selectEvents[*protocol.TransactionsIncluded](block), isListed) {
+		isIncluded := err == nil && slices.ContainsFunc(selectEvents[*protocol.TransactionsIncluded](block), isListed)
+		if isIncluded {
 			block, err = l.downloadDecodedBlock(ctx, block.Height(), slices.Concat(sentBatchKinds, []protocol.EventKind{protocol.EventSendsExecuted}))
 		}
 		if err == nil {
@@ -30,6 +32,9 @@ func (s inclusionSearch) scanWindow(ctx context.Context, window protocol.NonIncl
 		}
 		if err != nil || s.proven[id].Load() != nil {
 			return false, err
+		}
+		if isIncluded {
+			return false, fmt.Errorf("block %d of %s lists transaction %s without its payment", block.Height(), l.ID(), id)
 		}
 	}
 	return tip.Height() >= window.LastHeight, nil

@@ -146,6 +146,25 @@ func TestStatusIsReadFromAMirror(t *testing.T) {
 	require.Equal(t, client.StateNotIncluded, n.getStatus(expired).State)
 }
 
+func TestPaymentIDIsProvenFromAMirror(t *testing.T) {
+	n := startNetwork(t)
+	paid := n.Kestrel.SignPayment(0, "paid", n.Kestrel.BuildPayment(7))
+	n.commitTogether(paid)
+	n.Kestrel.CommitEmptyBlocks(3)
+	n.pruneKestrel()
+	isEmpty := n.addMirror(n.Kestrel)
+
+	isEmpty.Store(true)
+	_, err := n.kestrel.sdk.FindPayments(n.ctx, senderKey.Address(), searchedIDs)
+	require.ErrorIs(t, err, client.ErrPaymentUnproven)
+
+	isEmpty.Store(false)
+	statuses, err := n.kestrel.sdk.FindPayments(n.ctx, senderKey.Address(), searchedIDs)
+	require.NoError(t, err)
+	require.Equal(t, paid.ID(), statuses[0].ID)
+	require.EqualValues(t, 1, statuses[0].Included.Height)
+}
+
 func TestLongRangeIsReadFromSegments(t *testing.T) {
 	n := startNetwork(t)
 	const blockCount = 900

@@ -136,7 +136,10 @@ func (s inclusionSearch) searchEndpoints(ctx context.Context, id protocol.Hash, 
 	}
 	window := absences.attestations.Required
 	var scanErr error
-	if absences.isWindowKnown {
+	if absences.includedHeight != 0 {
+		window.FirstHeight, window.LastHeight = absences.includedHeight, absences.includedHeight
+	}
+	if absences.isWindowKnown || absences.includedHeight != 0 {
 		var isAbsent bool
 		isAbsent, scanErr = s.scanWindow(ctx, window)
 		switch found := proven.Load(); {

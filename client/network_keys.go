@@ -19,7 +19,9 @@ type GatewayKey struct {
 }
 
 // FindGatewayOperator returns the index of the entry of n.Gateways that lists url with any credentials, or -1.
-func (n *Network) FindGatewayOperator(url string) int { return findOperator(n.parseOperatorURLs(), url) }
+func (n *Network) FindGatewayOperator(url string) int {
+	return findOperator(n.parseOperatorURLs(), url)
+}
 
 // parseOperatorURLs returns ListGatewayOperators without credentials and trailing slashes.
 func (n *Network) parseOperatorURLs() [][]string {

@@ -170,7 +170,7 @@ func (p *paymentLookup) proveHints(ctx context.Context, hints []paymentHint) err
 	for hints = p.removeProven(hints); len(hints) > 0; hints = p.removeProven(hints) {
 		query := endpoints.Request[*Endpoint, struct{}]{Timing: defaultTiming, Send: p.newProofRequest(hints)}
 		err := downloadInTurn(ctx, p.ledger, query).Err
-		if err == nil {
+		if err == nil || p.proveFromMirrors(ctx, hints) {
 			continue
 		}
 		var lacking trust.Tally
@@ -184,6 +184,28 @@ func (p *paymentLookup) proveHints(ctx context.Context, hints []paymentHint) err
 			"so the payment may have been made: %w", hints[0].id, hints[0].height, err)
 	}
 	return nil
+}
+
+// proveFromMirrors reads the blocks of hints, and reports whether that has proven any. It stops at the first block that proves
+// none, so a list of false hints costs one block. An endpoint's archive has no block that its API lacks.
+func (s *paymentSearch) proveFromMirrors(ctx context.Context, hints []paymentHint) (hasProven bool) {
+	for len(s.ledger.config.Archives) > 0 && len(hints) > 0 {
+		blocks, err := s.ledger.readArchivedPage(ctx, pageQuery{
+			firstHeight: hints[0].height, maxBlocks: 1, kinds: []protocol.EventKind{protocol.EventPaymentsRecorded},
+		})
+		if err != nil {
+			break
+		}
+		if block, err := blocks[0].decode(); err == nil {
+			s.recordPayments(block)
+		}
+		remaining := s.removeProven(hints)
+		if len(remaining) == len(hints) {
+			break
+		}
+		hints, hasProven = remaining, true
+	}
+	return hasProven
 }
 
 // removeProven does not modify hints, which an abandoned request may still read.

@@ -18,7 +18,7 @@ import (
 //
 //  1. Validators sign which IDs are used. An ID is unused once more than a third of the voting power has signed that
 //     at the tip's height or later.
-//  2. A claim that an ID is used names a height, and is only a hint. Any endpoint that has that block can prove it with
+//  2. A claim that an ID is used names a height, and is only a hint. Any endpoint or mirror that has that block can prove it with
 //     the block's PaymentsRecorded event, which names the transaction.
 //  3. The ordinary status query of that transaction proves its payment and its outcome.
 //
@@ -154,7 +154,7 @@ func (s *paymentSearch) addStatuses(ctx context.Context, findings map[protocol.P
 	})
 	references := make([]Reference, len(used))
 	for index, finding := range used {
-		references[index].ID = finding.record.TransactionID
+		references[index] = Reference{ID: finding.record.TransactionID, includedHeight: finding.height}
 	}
 	statuses, err := s.ledger.GetStatuses(ctx, references)
 	for index, status := range statuses {

@@ -7,8 +7,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/archive"
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
 	"github.com/proofrelay/proofrelay/lightclient"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // listCurrentFiles returns network files that name Kestrel's current set: as the validators, and as a checkpoint.
@@ -101,4 +103,30 @@ func TestOldFileVerifiesWhileAThirdOfItsSignersIsCurrent(t *testing.T) {
 	contents := n.getProof(n.commitTransfer(7)).Encode()
 	n.commitValidatorSet(n.Kestrel.DeriveValidators(0, 5))
 	require.Equal(t, client.StateSaved, verifyProofFile(t, n.listCurrentFiles()[1], contents).Status.State)
+}
+
+func TestSealAnchorsAPaymentFromBeforeTheAccumulator(t *testing.T) {
+	n := startVersion3Network(t)
+	reference := n.commitTransfer(7)
+	n.Kestrel.CommitEmptyBlocks(2)
+	n.Kestrel.Upgrade()
+	n.Kestrel.CommitEmptyBlocks(1)
+	var builder archive.SealBuilder
+	for height := uint64(1); height < n.Kestrel.State().GetAccumulatorFirstHeight(); height++ {
+		builder.AddLeaf(protocol.BlockLeaf{Height: height, BlockHash: n.Kestrel.GetBlock(height).Header.Hash()})
+	}
+	n.Kestrel.CommitGovernance(protocol.Governance{Action: protocol.ActionSealHistory, Seal: builder.GetSeal()})
+	n.replaceValidators(4)
+	current := n.listCurrentFiles()[0]
+	anchor, err := n.kestrel.sdk.GetArchiveAnchor(n.ctx)
+	require.NoError(t, err)
+	require.NoError(t, n.kestrel.validators[0].store.GetArchive().StoreSeal(n.ctx, archive.NewReader(n.kestrel.sdk.BuildArchiveOptions()), anchor))
+	n.config = current
+	n.openClient()
+
+	proof := n.getProof(reference)
+	require.Equal(t, client.StateSaved, verifyProofFile(t, current, proof.Encode()).Status.State)
+	proof.SourceAnchor.Seal = nil
+	_, err = proof.Verify(current)
+	require.ErrorIs(t, err, protocol.ErrInvalidBlockProof)
 }

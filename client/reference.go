@@ -16,6 +16,8 @@ type Reference struct {
 	ValidUntilHeight uint64
 	// signedBytes is empty or a valid encoding. A string keeps Reference comparable.
 	signedBytes string
+	// includedHeight, if not 0, is proven to have executed the transaction.
+	includedHeight uint64
 }
 
 // NewReference returns the Reference of a signed transaction, whose signatures it verifies.

@@ -29,10 +29,9 @@ No speed was measured. The machine was shared, with a load average above 100. `T
 ## Not done
 
 - The search for a gap, the claims of the oldest height, the downloads of parent hashes and the `Proofrelay-Upstream-Failed` header remain for blocks before version 4 and nodes of 0.3.0.
-- A payment ID whose block only a mirror has is proven used, but its transaction is not read from the mirror.
 - The credit's block of an acknowledged transfer is not searched in archives.
 - `FollowEvents` reads one page of 256 blocks at a time, so it uses at most three of the reader's eight workers.
 - A balance proof file is not anchored. Offline it needs the network file of its time; `Ledger.VerifyBalanceProof` checks one of any age online.
-- No test anchors a proof under a seal, in Go or TypeScript.
+- No TypeScript test opens a proof under a seal.
 - The gateway's REST statement has no balances, and `balance --at` writes no proof file.
 - The TypeScript client reads no archive, and its offline check ignores what a checkpoint retires.

@@ -155,9 +155,10 @@ func TestUnreadRangesOfRelease030AreCreditedOnce(t *testing.T) {
 	for index := range 3 {
 		c.addDeposits(c.Kestrel)
 		heights = append(heights, c.waitForDeposits())
-		if index == 0 {
+		switch index {
+		case 0:
 			earlierCredits = maps.Clone(c.expectedCredits)
-		} else if index == 1 {
+		case 1:
 			laterCredits = maps.Clone(c.expectedCredits)
 		}
 	}
