@@ -217,3 +217,20 @@ func TestEndpointsThatLackTheStateCannotDeclareAGap(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrUnavailable)
 	require.NotErrorIs(t, err, client.ErrHistoryPruned)
 }
+
+// No quorum serves the block, and the gateway serves no later header, so only the accumulator can confirm it.
+func TestSilentRetiredHostsHideNoTransferOfAGateway(t *testing.T) {
+	n := startNetworkOfSize(t, 7)
+	gateway := n.startMockGateway()
+	reference := n.commitTransfer(7)
+	n.commitValidatorSet(n.Kestrel.DeriveValidators(7, 4))
+	n.pruneKestrel()
+	publishBlocksTo(gateway.listServers())
+	n.openGatewayClient(gateway)
+	injectFault(n.kestrel.validators[4:], withholdResponses)
+	injectFault(gateway.listServers(), replaceResponses(new(proofrelayv1.GetBlockEventsResponse)))
+
+	status, err := n.kestrel.sdk.GetInclusion(n.ctx, reference)
+	require.NoError(t, err)
+	require.Equal(t, client.StateSaved, status.State)
+}

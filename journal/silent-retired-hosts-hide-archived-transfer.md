@@ -15,3 +15,5 @@ The wait rule is unchanged, and waits took 24 to 58 s. Keeping a replaced watch 
 **Test.** `TestBlockOfTheOnlyArchiveIsVerifiedAfterTheGracePeriod`. The expected failure `silent-retired-hosts-hide-archived-transfer` shows the rest.
 
 **Cost.** That of [the retry for slow archives](slow-archive-stalls-payout.md), which now includes this one.
+
+**Superseded** by [clients-read-archives.md](clients-read-archives.md): the accumulator confirms such a block. The script then passed three runs of three, and became `TestSilentRetiredHostsHideNoTransferOfAGateway`.
