@@ -30,3 +30,11 @@ Independent testers and reviewers (models) reported these. None is known to lose
 | Behind a declined transfer on an ordered channel, `status` shows the transfer's own timeout, and the explorer the earlier, conditional one. | Seen |
 | Repeating a paid ID with the denom `UUSD` is a conflict in TypeScript. The command line normalizes the case. | Seen |
 | An account sequence takes 464 bytes of every validator's memory forever, for two minimum fees. | [Measured](chosen-keys.md) |
+
+## Leads from the new wallet path
+
+| Area | Lead |
+|---|---|
+| Waits | By reading, without operator keys, a gateway that has lost its route to only one ledger looks like a halt, and costs a wallet up to one backoff. |
+| Waits | A client of release 0.4.0 at gateways of 0.3.0 was 26 s late once, when its gateway paused during a relayer outage. |
+| Devnets | With `--base-port 0`, a validator once found its API port taken while many other devnets were starting. |
