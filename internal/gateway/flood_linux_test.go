@@ -45,7 +45,8 @@ func TestFloodOfOneAddressRefusesNoWebSocketOfAnother(t *testing.T) {
 			})
 		}
 	}
-	for range 20 {
+	// The 12 s of probes outlast the 7 s of backlog after which a gateway may refuse every address.
+	for range 60 {
 		time.Sleep(200 * time.Millisecond)
 		_, err := d.gateway.dialSocket(t, "", nil)
 		require.NoError(t, err, "a WebSocket was refused for a flood from another address")

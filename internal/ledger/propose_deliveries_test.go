@@ -25,6 +25,8 @@ type backlogFixture struct {
 	fixture
 	batchIDs     []protocol.BatchID
 	packetBudget int
+	// extraLaneBatches is added to laneBatchCount.
+	extraLaneBatches int64
 }
 
 // sendBatches commits batchCount source blocks with one batch each.
@@ -47,7 +49,7 @@ func (f *backlogFixture) deliverBlock() (delivered []protocol.BatchID) {
 			candidates.Relays = append(candidates.Relays, delivery)
 		}
 	}
-	const laneBytes = paddedEnvelopeSize * (2*laneBatchCount + 1) / 2
+	laneBytes := paddedEnvelopeSize * (2*(laneBatchCount+f.extraLaneBatches) + 1) / 2
 	block, _ := f.Osprey.CommitProposal(candidates, ledger.ProposalOptions{MaxBytes: laneBytes * 16 / 7, PacketBudget: f.packetBudget})
 	for _, event := range ledgertest.DecodeEvents[*protocol.BatchReceived](f.t, block) {
 		delivered = append(delivered, event.Batch.BatchID)
@@ -67,13 +69,12 @@ func TestRecentBatchLandsInTheNextBlockWhileABacklogDrains(t *testing.T) {
 }
 
 func TestOldestExpiringAndRecentBatchesShareAFullLane(t *testing.T) {
-	f := &backlogFixture{fixture: newFixture(t)}
+	f := &backlogFixture{fixture: newFixture(t), extraLaneBatches: 6}
 	oldest := f.sendBatches(laneBatchCount, 0, distantTimeout)
 	expiring := f.sendBatches(laneBatchCount, 0, 2)
-	f.Kestrel.CommitEmptyBlocks(recentBlockCount)
-	recent := f.sendBatches(3, 0, distantTimeout)
-	// A quarter of the lane is slightly more than two batches, and a share is rounded up.
-	require.Equal(t, slices.Concat(oldest[:3], expiring[:2], recent), f.deliverBlock())
+	recent := f.sendBatches(recentBlockCount, 0, distantTimeout)
+	// Each kind exceeds its share of the 14 batches. A half is slightly more than seven, and a share is rounded up.
+	require.Equal(t, slices.Concat(oldest[:4], expiring[:2], recent[:8]), f.deliverBlock())
 }
 
 func TestRecentBatchesGetHalfOfAFullLane(t *testing.T) {
