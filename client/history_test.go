@@ -230,7 +230,7 @@ func TestSilentRetiredHostsHideNoTransferOfAGateway(t *testing.T) {
 	injectFault(n.kestrel.validators[4:], withholdResponses)
 	injectFault(gateway.listServers(), replaceResponses(new(proofrelayv1.GetBlockEventsResponse)))
 
-	status, err := n.kestrel.sdk.GetInclusion(n.ctx, reference)
+	status, err := n.kestrel.sdk.GetInclusion(n.ctx, client.Reference{ID: reference.ID})
 	require.NoError(t, err)
 	require.Equal(t, client.StateSaved, status.State)
 }
