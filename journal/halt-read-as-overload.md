@@ -41,6 +41,13 @@ Each row is one run of 2+4 validators and two gateways on 12 cores of a shared m
 | Before | about 90 | 19.4 s, 22.2 s | 617,000 | 114,000 |
 | Stalls skipped, and delays divided by the work | up to 320 | 17.4 s, 17.8 s | 78,000 | 16,000 |
 | Also waiting for the acknowledgements | about 300 | 17.2 s, 17.5 s | 225,000 | 31,000 |
+| The same, later | about 60 | 14.2 s, 14.5 s | 0 | 0 |
+| Before, again | about 30 | 15.4 s, 16.0 s | 170,000 | 82,000 |
+| The final version, again | about 30 | 14.4 s, 14.6 s | 0 | 0 |
 
-In both later runs a test suite competed for the cores, and Kestrel's own blocks were up to 0.9 s late. The last run's limit fell only in two of the
-scrapes, to different values on the two validators, as a ledger's own delay causes it.
+In the second and third runs a test suite competed for the cores, and Kestrel's own blocks were up to 0.9 s late. The limit never fell in the last two runs of
+the final version. The three changes were not measured each by itself, and the overload runs of [one-overload-signal.md](one-overload-signal.md) were not repeated.
+
+`halt_with_crowd` with a third of its wallets, all of its batches, 4+7 validators and three gateways met every target in one run of the final version:
+the crowd's p99 was 14.1 s and its maximum 14.6 s, at 4.2 requests per wallet. A mistaken variant killed all of Osprey's validators, and took 12.8 requests,
+because gateways have no evidence of a halt while every validator is silent.
