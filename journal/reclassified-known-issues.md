@@ -12,6 +12,8 @@ asks for a promise that 0.3.0 withdrew. A sentence that merely describes a bug's
 |---|---|---|
 | The only listed endpoint forges a result with retired keys | Reclassified | One dishonest endpoint of one violates "at most a third of its gateway operators [...] are dishonest". The trust model now names the consequence. |
 | The transactions of one request execute out of order | Reclassified | The changelog of 0.3.0 withdraws that promise and gives the replacement, account sequences. The API guide says that any order is possible. |
+| A rebooted validator waits for retired peers | Reclassified | Three of its six `peers` are retired and still listed. That violates "at most a third of a validator's `peers` are dishonest. A retired host that is still listed counts as dishonest." |
+| `TestKnownBugOfflineProofAcceptsRetiredKeys` | Restored | A refreshed network file now refuses the forgery, but one from before the retirement still accepts it. The model lets retired keys leak, and "offline `verify` cannot confirm the current set" only describes the cost. |
 | `TestKnownBugRestoredCopyResumesAfterAnUnseenVote` | Stays | The trigger is an old disk on one validator of four. The model permits that ("replaced by an old copy") and lists its cost as silence. It counts the validator as Byzantine only because it resumes, which is the bug itself, and a quarter is still less than a third. |
 | `TestKnownBugSecondProcessSignsAcrossAPartition` | Stays | No assumption says that a key has one process. The runbook forbids a second one, but it is not the trust model, and one Byzantine validator of four violates nothing. |
 | `TestKnownBugPeriodOmitsBlocksDatedByWrongClocks` | Restored | The model assumes nothing about clocks. "Displayed times shift to the median clock" is a listed cost, and does not mention statements. The replacement is less strict: see below. |

@@ -15,4 +15,4 @@ Such a page now gets no result unless it reaches a quorum of validators.
 whose set never changed, where they must accept it, so no rule can refuse it. A network file that pins the later set refuses the forgery, and every genuine older proof too.
 An expiry of the pinned set would end offline verification of old payments. See `TestKnownBugOfflineProofAcceptsRetiredKeys`. The case of one endpoint was [reclassified](reclassified-known-issues.md).
 
-**Superseded** by [clients-read-archives.md](clients-read-archives.md).
+**Partly superseded** by [clients-read-archives.md](clients-read-archives.md): a network file that knows of the retirement refuses the forgery, and verifies older proofs.

@@ -1,6 +1,6 @@
 # Stopped retired hosts in `peers` turn a restart into a stall
 
-**Found by** an independent tester (a model). **Fixed for a restart of the process. Open for a reboot or a longer outage.**
+**Found by** an independent tester (a model). **Fixed for a restart of the process. The case of a reboot or a longer outage was [reclassified](reclassified-known-issues.md).**
 
 **Symptom.** A set shrank from seven to four, and the retired hosts stayed in `peers`. With one member down, the restart of
 another stalled the ledger.
@@ -11,4 +11,3 @@ another stalled the ledger.
 [forked a ledger](restored-disk-ignores-returned-peers.md), and was undone.
 
 **Test.** `TestQuickRestartDoesNotWaitForRetiredPeers`, which stops the lease's clock so that a slow machine cannot fail it. `TestLeaseLastsForItsWholeDuration` checks the time.
-`TestKnownBugRebootedValidatorWaitsForRetiredPeers` is an expected failure.

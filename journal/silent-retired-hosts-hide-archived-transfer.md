@@ -12,8 +12,9 @@ each of its queries first waits for the silent hosts. In a wait, `recordAnswer` 
 timeout of 10 s. That can only turn `unknown` into a verified inclusion. In two runs, 1 of 16 `status` commands still failed, after about 15 s.
 The wait rule is unchanged, and waits took 24 to 58 s. Keeping a replaced watch would add to an overload, and was not tried.
 
-**Test.** `TestBlockOfTheOnlyArchiveIsVerifiedAfterTheGracePeriod`. The expected failure `silent-retired-hosts-hide-archived-transfer` shows the rest.
+**Test.** `TestBlockOfTheOnlyArchiveIsVerifiedAfterTheGracePeriod`.
 
 **Cost.** That of [the retry for slow archives](slow-archive-stalls-payout.md), which now includes this one.
 
 **Superseded** by [clients-read-archives.md](clients-read-archives.md): the accumulator confirms such a block. The script then passed three runs of three, and became `TestSilentRetiredHostsHideNoTransferOfAGateway`.
+An independent reader (a model) repeated the script with an unsealed transfer of version 3, made by release 0.3.0 before the upgrade. It passed two runs of two.
