@@ -51,3 +51,11 @@ the final version. The three changes were not measured each by itself, and the o
 `halt_with_crowd` with a third of its wallets, all of its batches, 4+7 validators and three gateways met every target in one run of the final version:
 the crowd's p99 was 14.1 s and its maximum 14.6 s, at 4.2 requests per wallet. A mistaken variant killed all of Osprey's validators, and took 12.8 requests,
 because gateways have no evidence of a halt while every validator is silent.
+
+## What remains in `halt_with_crowd`
+
+At full size and before this change, the crowd's p99 was 19.4 s in a run without competition, and 24.8 and 42.2 s in two with it. The target is 17 s.
+One run of the final version with 60% of the wallets on 12 cores had a p99 of 15.5 s and a maximum of 36.8 s. There, no validator refused anything, and no
+gateway refused a submission or a watch for overload. The three gateways closed 75,000 new connections at their `accept_queue` limit, nearly all in the
+ten seconds after the first full catch-up block. That is about ten times the new wallets of that time, so most were probes and retries.
+The likely cause is that stranded wallets start probes while their results queue behind the burst. That was not confirmed, and no fix was tried.
