@@ -23,7 +23,7 @@ bodies, and each of the two votes must be durable before it is sent.
 
 ## Why each change is safe
 
-The rule is that whatever was durable when a signature left the process still is. The signing state, its position and its lock are written as before.
+The rule is that whatever safety needs is still durable when a signature leaves the process. The signing state, its position and its lock are written as before.
 
 | Change | Double signature | Lock | Confirmed block |
 |---|---|---|---|

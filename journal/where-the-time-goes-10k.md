@@ -33,7 +33,7 @@ The summaries of these runs did not keep p90. At the full rate, the commit befor
 
 The ledgers were not the limit. A slot's block was committed after a mean of 86 to 101 ms on Kestrel, and 127 to 185 ms on Osprey. The host withheld 0.2 to 0.6% of the CPU time. Disk and network waits were not measured separately.
 
-**Why the last were last.** In two runs the slowest wallet started within 4 s after the second Osprey slot, and was saved only at 60 s. It had been refused or delayed in the saturation, and then missed two 12 s slots. In the third it was credited on time, and verified 27 s later.
+**Why the last were last.** In two runs the slowest wallet started within 4 s after the second Osprey slot, and was saved only at 60 s. It missed two 12 s slots, probably because it was refused in the saturation and backed off. In the third it was credited on time, and verified 27 s later.
 
 **What stands in the way.** The machines were busy, so each needs less to do. The profiles are flat, except for TLS, which is 40% of a new wallet and 17% of the gateways.
 
