@@ -1,45 +1,47 @@
 # Where the time goes at 10,000 wallets/s
 
-**Run.** `scenarios/wallets_10k.json`, cut to 36 s: 8,000 online and 2,000 new TLS wallets a second, 7+7 validators, twelve gateways and eight relayers, all on one 32-core virtual machine.
-A "machine" below is therefore a process. The figures are of commit 70cbd1ea on an idle AMD EPYC machine, as ranges of three runs. That commit has the new wallet messages, but not yet the later CPU savings of the gateway and the SDK.
+**Run.** `scenarios/wallets_10k.json`: 8,000 online and 2,000 new TLS wallets a second for 72 s, 7+7 validators, twelve gateways and eight relayers, all on one otherwise idle 32-core AMD EPYC virtual machine.
+A "machine" below is therefore a process. Commit 9bb8dd74 alternated with release 0.3.0 three times. The release saturated in each run, and its harness had seen no credit when it was stopped after 130 s.
+
+**The first of the three runs collapsed.** The host withheld 8.8% of the CPU time in it. The machine then stayed fully busy, also once it had its processors back, and 12,500 transfers were unfinished when the run was stopped 107 s after the load.
+The other two runs, with 1.7 and 5.7% withheld, finished every wallet, and give the figures below.
 
 **Limit.** The slots allow p50 8.0 s, p90 12.8 s and p99 13.88 s. The 32 cores allow 3.2 ms of CPU time per transfer for all processes together. Results do not arrive evenly, though. Each 12 s, 60,000 arrive at Osprey's
 slot, and 60,000 more 2 s later. A p50 of 8.6 s needs each burst done within about a second, which is 0.5 ms per result with the whole machine.
 
-| Seconds from the scheduled submit | p50 | p99 | Last |
-|---|---|---|---|
-| **Limit** | **8.0** | **13.88** | **14** |
-| Online wallets | 10.1 to 10.8 | 15.2 to 16.8 | 18.3 to 42.0 |
-| New wallets | 11.3 to 12.2 | 19.6 to 31.6 | 35.0 to 38.1 |
-| At half the rate, on a shared Xeon machine, one run of a later commit | 8.3 to 8.4 | 14.06 | 14.7 |
-| At half the rate, one run before the redesign, on that machine while it was idle | 8.6 to 8.9 | 14.05 to 14.25 | 15.4 |
+| Seconds from the scheduled submit, two runs | p50 | p90 | p99 | Last |
+|---|---|---|---|---|
+| Limit, saved on Kestrel | 1.0 | 1.8 | 1.98 | 2 |
+| Saved on Kestrel | 1.44, 1.50 | 2.55, 2.68 | 3.43, 4.13 | 6.8, 7.1 |
+| Limit, saved on Osprey | 6.0 | 10.8 | 11.88 | 12 |
+| Saved on Osprey | 6.68, 6.70 | 11.46, 11.50 | 12.59, 12.65 | 13.0, 13.1 |
+| **Limit, credit verified** | **8.0** | **12.8** | **13.88** | **14** |
+| Credit verified, from Kestrel | 8.99, 9.03 | 13.35, 13.34 | 14.39, 14.37 | 16.3, 15.4 |
+| Credit verified, from Osprey | 9.16, 9.11 | 13.52, 13.43 | 14.69, 14.55 | 17.1, 16.0 |
 
-The summaries of these runs did not keep p90. At the full rate, the commit before the redesign did not finish: the harness saw none of 360,000 transfers credited within 84 s, in one run beside compilers.
-
-**What the machine did,** from the kernel's counters for each second:
-
-| Time in the load | Cores busy | Doing |
-|---|---|---|
-| 0 to 12 s | 58 to 75% | Signing and submitting, with no result yet |
-| 12 to about 18 s | 95 to 100% | The first two bursts of results |
-| Until 24 s | 65 to 78% | As at the start |
-| From 24 s until after the load | 100% | The next bursts, with the handshakes of late wallets. In two runs, gateways refused 2 to 3% of the wallets once. |
+**What the machine did** during the load, for all requests: programs 58%, the kernel 17%, the disk 0%, and idle 20 to 23%. It was saturated for about 5 s after each Osprey slot, and 55 to 67% busy with signing and submitting for the other 7 s.
+In one run, 3,259 wallets had to repeat a call. Network time was not measured separately.
 
 | CPU time per transfer, µs | Wallets | Gateways | Validators | Harness | Relayers |
 |---|---|---|---|---|---|
-| At 10,000/s | 1,613 to 1,777 | 1,139 to 1,255 | 545 to 589 | 36 to 38 | 18 to 19 |
-| At 5,000/s on the Xeon machine, later commit | 950 | 732 | 378 | 32 | 17 |
-| The same before the redesign, roughly, with the setup | 2,000 | 1,200 | 850 | 470 | 25 |
+| These runs | 1,220, 1,241 | 808, 813 | 510, 513 | 35, 36 | 17, 16 |
+| Commit 70cbd1ea, before the last savings; three runs of 36 s with p99 17.7 to 20.9 s | 1,613 to 1,777 | 1,139 to 1,255 | 545 to 589 | 36 to 38 | 18 to 19 |
 
-The ledgers were not the limit. A slot's block was committed after a mean of 86 to 101 ms on Kestrel, and 127 to 185 ms on Osprey. The host withheld 0.2 to 0.6% of the CPU time. Disk and network waits were not measured separately.
+**Why the last were last.** Three of the four slowest wallets came from Osprey, started at one of its slots, and so had the longest wait that the slots allow. Their credit is in the second burst, which arrives while the first is still being served.
+Kestrel committed it 0.5 to 0.8 s after its slot, and the wallet verified it 1.5 to 2.3 s later. The fourth took 6.5 s to get its tips during a burst, and also verified 2.4 s after its credit.
 
-**Why the last were last.** In two runs the slowest wallet started within 4 s after the second Osprey slot, and was saved only at 60 s. It missed two 12 s slots, probably because it was refused in the saturation and backed off. In the third it was credited on time, and verified 27 s later.
-
-**What stands in the way.** The machines were busy, so each needs less to do. The profiles are flat, except for TLS, which is 40% of a new wallet and 17% of the gateways.
+**What stands in the way.** The machines were busy, so each needs less to do. The margin is also too small: a few seconds of withheld CPU time turn into hedged handshakes, from which one run did not recover.
+The profiles are flat, except for TLS, which is 40% of a new wallet and 17% of the gateways.
 
 | Lever | Estimated share of the machine | Decision |
 |---|---|---|
 | X25519 instead of Go's hybrid key exchange | 5% | Not taken, because it is weaker than release 0.3.0. |
 | Sharing the check of the certificate chain among one process's wallets | 2% | Not taken. It helps only the harness. |
 | No tips for an online wallet that has recent ones | Up to a fifth of an online transfer | Not taken. The check for a paused denom and the fee estimate would be stale. |
-| Holding new work at the gateway for 650 ms per burst, so that wallets verify first | None; it reorders | Not tried at full size. |
+| Holding new work at the gateway for 650 ms per burst, so that wallets verify first | None; it reorders | Not tried. |
+| Later probes for a wallet whose own process or gateway is slow, or that has waited through an outage | Only in an overload | Not tried. It is the likely cause of the collapse, and of the miss in `halt_with_crowd`. |
+
+## After a halt
+
+`scenarios/halt_with_crowd.json` ran likewise, on commit df01cced. The new crowd had p99 42.2, 24.8 and 19.4 s, against a target of 17 s, at 4.0 to 5.1 requests per wallet. The host withheld about 12%, 6% and 0.3% of the CPU time.
+No wallet failed. Release 0.3.0 did not finish two runs within 300 s, and had 89.0 s and 13.8 requests in the third. That commit lacks [a later fix of the pools](halt-read-as-overload.md).
