@@ -113,7 +113,15 @@ func copyHistory(t *testing.T, source *store.Store, lastHeight uint64) *store.St
 		block, err := source.GetBlock(height)
 		require.NoError(t, err)
 		require.NoError(t, storage.AppendBlock(block))
-		require.NoError(t, storage.AppendEvents(height, nil))
+		listed, err := source.ListEvents(height)
+		require.NoError(t, err)
+		events := make([]protocol.EncodedEvent, len(listed))
+		for index, event := range listed {
+			bodies, err := source.ReadEventBodies(height, []int{index})
+			require.NoError(t, err)
+			events[index] = protocol.EncodedEvent{Kind: event.Kind, Body: bodies[0], BodyHash: event.BodyHash}
+		}
+		require.NoError(t, storage.AppendEvents(height, events))
 	}
 	return storage
 }

@@ -184,7 +184,11 @@ func TestHeaderMustLeadToTheLastChangeOfEveryPeer(t *testing.T) {
 				require.NoError(t, err)
 				stores[index] = importLatestBlock(t, pair, stores[index], listed, nil).Store
 			}
-			stores[sourceIndex] = replaceLatestHeader(t, stores[sourceIndex], test.successor)
+			successorBlock := pair.Kestrel.GetBlock(first + 1)
+			if test.successor != successorBlock.Header {
+				successorBlock = forkedPair.Kestrel.GetBlock(first + 1)
+			}
+			stores[sourceIndex] = replaceLatestHeader(t, stores[sourceIndex], test.successor, successorBlock.Events)
 			meshes := peertest.StartMeshes(t, len(meshKeys), meshKeys...)
 			options := Options{Genesis: view, Mesh: meshes[localIndex], Store: openTestStore(t)}
 			options.Peers = slices.Concat(publicKeys[:localIndex], publicKeys[localIndex+1:], absentKeys)
@@ -201,7 +205,7 @@ func TestHeaderMustLeadToTheLastChangeOfEveryPeer(t *testing.T) {
 				require.NoError(t, stores[test.unverifiablePeer].AppendBlock(&store.LoggedBlock{
 					Height: template.Height, SignedHeader: pair.Kestrel.SignHeader(template).Encode(), ChangesValidatorSet: true,
 				}))
-				require.NoError(t, stores[test.unverifiablePeer].AppendEvents(template.Height, nil))
+				require.NoError(t, stores[test.unverifiablePeer].AppendEvents(template.Height, pair.Kestrel.GetBlock(second).Events))
 			}
 			for index, storage := range stores {
 				(&peersync.Server{Store: storage}).RegisterHandlers(meshes[index])
@@ -228,13 +232,14 @@ func TestHeaderMustLeadToTheLastChangeOfEveryPeer(t *testing.T) {
 }
 
 // replaceLatestHeader returns a copy of source that ends with header, or source if header is nil.
-func replaceLatestHeader(t *testing.T, source *store.Store, header *lightclient.Header) *store.Store {
+func replaceLatestHeader(t *testing.T, source *store.Store, header *lightclient.Header, events []protocol.EncodedEvent) *store.Store {
 	if header == nil {
 		return source
 	}
 	storage := copyHistory(t, source, header.Height()-1)
 	require.NoError(t, storage.AppendBlock(&store.LoggedBlock{Height: header.Height(), SignedHeader: header.Encode()}))
-	require.NoError(t, storage.AppendEvents(header.Height(), nil))
+	require.NoError(t, header.VerifyEvents(events), "a store does not serve a block whose events differ from its header")
+	require.NoError(t, storage.AppendEvents(header.Height(), events))
 	return storage
 }
 

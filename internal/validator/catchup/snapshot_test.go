@@ -31,7 +31,7 @@ func TestSnapshotSourceCannotListChangesWithoutBound(t *testing.T) {
 	require.NoError(t, forged.AppendBlock(&store.LoggedBlock{
 		Height: first, SignedHeader: forger.GetBlock(first).Header.Encode(), ChangesValidatorSet: true,
 	}))
-	require.NoError(t, forged.AppendEvents(first, nil))
+	require.NoError(t, forged.AppendEvents(first, forger.GetBlock(first).Events))
 	lagging := copyHistory(t, history, first)
 
 	for name, test := range map[string]struct {
