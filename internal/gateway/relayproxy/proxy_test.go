@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -73,10 +74,17 @@ func countLateTransfers(t *testing.T, network *relayertest.Network, periodCount 
 // countValidatorRequests returns the RelayService requests that the given relayers cause.
 func countValidatorRequests(t *testing.T, honestCount int, behaviors ...string) float64 {
 	var requestCount atomic.Int64
+	var rootQueries sync.Map
 	synctest.Test(t, func(t *testing.T) {
 		network := relayertest.NewNetwork(t)
 		network.SetInterceptor(func(_ context.Context, response proto.Message) {
-			if response.ProtoReflect().Descriptor().ParentFile() == proofrelayv1.File_proofrelay_v1_relay_proto {
+			// A query for the roots goes to all validators at once, and ends with a quorum's answers. How many of the others
+			// respond before their cancellation depends only on the scheduler, so each query counts as a quorum.
+			if roots, isRoots := response.(*proofrelayv1.ListVerifiedRootsResponse); isRoots {
+				if _, isCounted := rootQueries.LoadOrStore([2]int64{time.Now().UnixNano(), int64(roots.GetHeight())}, true); !isCounted {
+					requestCount.Add(int64(len(network.Kestrel.Validators)/3 + 1))
+				}
+			} else if response.ProtoReflect().Descriptor().ParentFile() == proofrelayv1.File_proofrelay_v1_relay_proto {
 				requestCount.Add(1)
 			}
 			upload, _ := response.(*proofrelayv1.SubmitRelayResponse)
