@@ -43,7 +43,14 @@ func fuzzResponses[R proto.Message, T any](
 		if err != nil {
 			return
 		}
-		injectFault(n.kestrel.validators, replaceResponses(mutated))
+		n.hasServedBlocks.Store(false)
+		injectFault(n.kestrel.validators, func(ctx context.Context, response proto.Message) error {
+			switch response.(type) {
+			case *proofrelayv1.GetBlockEventsResponse, *archiveResponse:
+				n.hasServedBlocks.Store(true)
+			}
+			return replaceResponses(mutated)(ctx, response)
+		})
 		ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 		defer cancel()
 		actual, err := query(ctx)
@@ -121,8 +128,13 @@ func FuzzNonInclusionResponse(f *testing.F) {
 	n := startNetworkOfSize(f, 4)
 	reference := n.expireTransfer()
 	query := func(ctx context.Context) (*client.Status, error) { return n.kestrel.sdk.GetStatus(ctx, reference) }
+	// If every validator claims to lack the validity window, the client reads those blocks and proves the absence itself.
+	for range 2 {
+		f.Add([]byte("\x10G"))
+	}
 	fuzzResponses[*proofrelayv1.GetTransactionResponse](f, n, query, func(t *testing.T, _, actual *client.Status) {
-		require.False(t, actual.State.IsFinal(), "all responses have the same signer")
+		isProvenByBlocks := actual.State == client.StateNotIncluded && n.hasServedBlocks.Load()
+		require.Equal(t, isProvenByBlocks, actual.State.IsFinal(), "all attestations have the same signer")
 	})
 }
 

@@ -39,6 +39,9 @@ var (
 // testNetwork is a ledger pair whose validators are real API servers without consensus. A test
 // commits blocks, publishes them to some validators, and tampers with the responses of others.
 type testNetwork struct {
+	// hasServedBlocks means that the current query of fuzzResponses has read blocks.
+	hasServedBlocks atomic.Bool
+
 	*ledgertest.Pair
 	t               testing.TB
 	ctx             context.Context

@@ -8,3 +8,4 @@ That doubled the weight of the only query that 50 relayers make more often than 
 
 **Fix.** The test counts each such query as one quorum, which is what it counted without the detector. Its limit and workload are unchanged. The ratio is now 1.08 to 1.11 with the detector (14 runs) and 1.07 to 1.13 without (60 runs).
 A gateway that does not share these answers gives 3.4.
+An independent reader (a model) found that this missed simultaneous duplicate queries, so responses beyond one per validator now count again.

@@ -81,8 +81,13 @@ func countValidatorRequests(t *testing.T, honestCount int, behaviors ...string) 
 			// A query for the roots goes to all validators at once, and ends with a quorum's answers. How many of the others
 			// respond before their cancellation depends only on the scheduler, so each query counts as a quorum.
 			if roots, isRoots := response.(*proofrelayv1.ListVerifiedRootsResponse); isRoots {
-				if _, isCounted := rootQueries.LoadOrStore([2]int64{time.Now().UnixNano(), int64(roots.GetHeight())}, true); !isCounted {
-					requestCount.Add(int64(len(network.Kestrel.Validators)/3 + 1))
+				validatorCount := int64(len(network.Kestrel.Validators))
+				counter, _ := rootQueries.LoadOrStore([2]int64{time.Now().UnixNano(), int64(roots.GetHeight())}, new(atomic.Int64))
+				// More responses than validators are from simultaneous queries, and all of those count.
+				if responseCount := counter.(*atomic.Int64).Add(1); responseCount == 1 {
+					requestCount.Add(validatorCount/3 + 1)
+				} else if responseCount > validatorCount {
+					requestCount.Add(1)
 				}
 			} else if response.ProtoReflect().Descriptor().ParentFile() == proofrelayv1.File_proofrelay_v1_relay_proto {
 				requestCount.Add(1)

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/internal/bootclock"
+	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
 	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/internal/validator/peer/peertest"
 	"github.com/proofrelay/proofrelay/internal/validator/peersync"
@@ -184,11 +185,7 @@ func TestHeaderMustLeadToTheLastChangeOfEveryPeer(t *testing.T) {
 				require.NoError(t, err)
 				stores[index] = importLatestBlock(t, pair, stores[index], listed, nil).Store
 			}
-			successorBlock := pair.Kestrel.GetBlock(first + 1)
-			if test.successor != successorBlock.Header {
-				successorBlock = forkedPair.Kestrel.GetBlock(first + 1)
-			}
-			stores[sourceIndex] = replaceLatestHeader(t, stores[sourceIndex], test.successor, successorBlock.Events)
+			stores[sourceIndex] = replaceLatestHeader(t, stores[sourceIndex], test.successor, pair, forkedPair)
 			meshes := peertest.StartMeshes(t, len(meshKeys), meshKeys...)
 			options := Options{Genesis: view, Mesh: meshes[localIndex], Store: openTestStore(t)}
 			options.Peers = slices.Concat(publicKeys[:localIndex], publicKeys[localIndex+1:], absentKeys)
@@ -232,12 +229,16 @@ func TestHeaderMustLeadToTheLastChangeOfEveryPeer(t *testing.T) {
 }
 
 // replaceLatestHeader returns a copy of source that ends with header, or source if header is nil.
-func replaceLatestHeader(t *testing.T, source *store.Store, header *lightclient.Header, events []protocol.EncodedEvent) *store.Store {
+func replaceLatestHeader(t *testing.T, source *store.Store, header *lightclient.Header, pair, forkedPair *ledgertest.Pair) *store.Store {
 	if header == nil {
 		return source
 	}
 	storage := copyHistory(t, source, header.Height()-1)
 	require.NoError(t, storage.AppendBlock(&store.LoggedBlock{Height: header.Height(), SignedHeader: header.Encode()}))
+	events := pair.Kestrel.GetBlock(header.Height()).Events
+	if header.VerifyEvents(events) != nil {
+		events = forkedPair.Kestrel.GetBlock(header.Height()).Events
+	}
 	require.NoError(t, header.VerifyEvents(events), "a store does not serve a block whose events differ from its header")
 	require.NoError(t, storage.AppendEvents(header.Height(), events))
 	return storage
