@@ -1,0 +1,67 @@
+package database_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/proofrelay/proofrelay/internal/custody/custodytest"
+	"github.com/proofrelay/proofrelay/internal/custody/database"
+)
+
+func TestBothDatabasesBehaveAlike(t *testing.T) {
+	custodytest.RunOnEachDatabase(t, func(t *testing.T, location string) {
+		first := []string{`CREATE TABLE items (id TEXT PRIMARY KEY, size BIGINT NOT NULL)`, `CREATE INDEX items_by_size ON items (size)`}
+		schema := database.Schema{Name: "test", Migrations: [][]string{first, {`ALTER TABLE items ADD COLUMN data BYTEA`}}}
+		db := custodytest.OpenDatabase(t, location)
+		var migrations errgroup.Group
+		for range 4 {
+			migrations.Go(func() error { return db.Migrate(t.Context(), schema) })
+		}
+		require.NoError(t, migrations.Wait(), "concurrent migrations")
+		require.ErrorContains(t, db.Migrate(t.Context(), database.Schema{Name: "test", Migrations: [][]string{first}}), "has version 2, expected at most 1")
+
+		const insert = `INSERT INTO items VALUES ($2, $1, $3) RETURNING size`
+		var batch database.Batch
+		var size uint64
+		batch.Query(database.ScanInto(&size), insert, uint64(1)<<40, "007", []byte{0, 1})
+		require.NoError(t, db.Write(t.Context(), &batch))
+		require.Equal(t, uint64(1)<<40, size)
+
+		batch = database.Batch{}
+		batch.Exec(insert, 1, "new", nil)
+		batch.Exec(insert, 1, "007", nil)
+		require.ErrorIs(t, db.Write(t.Context(), &batch), database.ErrUnavailable)
+		require.Error(t, db.Query(t.Context(), nil, insert, 1, "read", nil), "a read must not write")
+
+		var count int
+		var data []byte
+		batch = database.Batch{}
+		batch.Query(database.ScanInto(&count), `SELECT count(*) FROM items`)
+		batch.Query(database.ScanInto(&data), `SELECT data FROM items WHERE id = $1`, "007")
+		require.NoError(t, db.Read(t.Context(), &batch))
+		require.Equal(t, 1, count, "a failed batch changes nothing")
+		require.Equal(t, []byte{0, 1}, data)
+	})
+}
+
+func TestPostgresURLVerifiesRemoteServersAndRefusesPasswords(t *testing.T) {
+	t.Setenv("PGSSLMODE", "")
+	for _, location := range []string{"postgres://db.example/custody", "POSTGRESQL://localhost:5432,db.example:5433/custody?application_name=a"} {
+		config, err := database.ParsePostgresURL(location)
+		require.NoError(t, err)
+		require.False(t, config.ConnConfig.TLSConfig.InsecureSkipVerify, location)
+		for _, fallback := range config.ConnConfig.Fallbacks {
+			require.Equal(t, fallback.Host, fallback.TLSConfig.ServerName, location)
+			require.False(t, fallback.TLSConfig.InsecureSkipVerify, location)
+		}
+	}
+	for _, location := range []string{
+		"postgres://user:s3cret@db.example/custody", "postgres://db.example/custody?password=s3cret", "postgres://db.example/s3cret?sslmode=", "mysql://s3cret",
+	} {
+		_, err := database.ParsePostgresURL(location)
+		require.Error(t, err, location)
+		require.NotContains(t, err.Error(), "s3cret")
+	}
+}

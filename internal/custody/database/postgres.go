@@ -1,0 +1,149 @@
+package database
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"os"
+	"regexp"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
+)
+
+const (
+	// postgresTimeout bounds the wait for a batch's first result and for each later row, so that the pool leaves a
+	// server that has stopped without closing its connections.
+	postgresTimeout        = 10 * time.Second
+	postgresConnectTimeout = 2 * time.Second
+	postgresConnections    = 16
+
+	readOnlyTransactionCode = "25006"
+)
+
+// postgresSettings make the server release the locks of a client whose host fails in the middle of a batch.
+const postgresSettings = `SELECT set_config('tcp_keepalives_idle', '2', false), set_config('tcp_keepalives_interval', '1', false),
+	set_config('tcp_keepalives_count', '2', false), set_config('tcp_user_timeout', '4s', false),
+	set_config('idle_in_transaction_session_timeout', '4s', false)`
+
+// passwordPattern matches a password before the host of a URL, even one with unescaped delimiters, and in a parameter.
+var passwordPattern = regexp.MustCompile(`(?is)://[^/?@]*:.*@|password\s*=`)
+
+type postgresDriver struct{ pool *pgxpool.Pool }
+
+// ParsePostgresURL refuses a password. The result verifies the certificate and the name of a remote server, unless the URL or
+// $PGSSLMODE selects an sslmode. PostgreSQL's own default, "prefer", accepts any certificate, and also none. Of several
+// hosts, it selects one that accepts writes.
+func ParsePostgresURL(text string) (*pgxpool.Config, error) {
+	if passwordPattern.MatchString(text) {
+		return nil, errors.New("the database URL contains a password; set $PGPASSWORD or write it to the file $PGPASSFILE instead")
+	}
+	scheme, rest, _ := strings.Cut(text, "://")
+	if scheme = strings.ToLower(scheme); scheme != "postgres" && scheme != "postgresql" {
+		return nil, errors.New("the database is a URL, expected its scheme to be postgres")
+	}
+	base, rawQuery, _ := strings.Cut(scheme+"://"+rest, "?")
+	query, err := url.ParseQuery(rawQuery)
+	if err != nil {
+		return nil, errors.New("the database URL has an invalid query")
+	}
+	// An unset variable in a script would otherwise select "prefer".
+	if query.Has("sslmode") && query.Get("sslmode") == "" {
+		return nil, errors.New("the database URL has an empty sslmode; remove the parameter, or name a mode")
+	}
+	setDefault := func(name, value string) {
+		if !query.Has(name) {
+			rawQuery = strings.TrimPrefix(rawQuery+"&"+name+"="+value, "&")
+		}
+	}
+	setDefault("target_session_attrs", "read-write")
+	setDefault("pool_max_conns", fmt.Sprint(postgresConnections))
+	config, err := pgxpool.ParseConfig(base + "?" + rawQuery)
+	if err != nil {
+		return nil, err
+	}
+	isRemote := isRemoteHost(config.ConnConfig.Host)
+	for _, fallback := range config.ConnConfig.Fallbacks {
+		isRemote = isRemote || isRemoteHost(fallback.Host)
+	}
+	if !isRemote || os.Getenv("PGSSLMODE") != "" {
+		return config, nil
+	}
+	setDefault("sslmode", "verify-full")
+	return pgxpool.ParseConfig(base + "?" + rawQuery)
+}
+
+// isRemoteHost is false for the directory of a Unix socket and for a loopback address.
+func isRemoteHost(host string) bool {
+	return !strings.HasPrefix(host, "/") && !strings.EqualFold(host, "localhost") && !net.ParseIP(host).IsLoopback()
+}
+
+func openPostgres(ctx context.Context, location string) (driver, error) {
+	config, err := ParsePostgresURL(location)
+	if err != nil {
+		return nil, err
+	}
+	config.ConnConfig.RuntimeParams["client_encoding"] = "UTF8"
+	config.ConnConfig.ConnectTimeout = cmp.Or(config.ConnConfig.ConnectTimeout, postgresConnectTimeout)
+	config.AfterConnect = func(ctx context.Context, connection *pgx.Conn) error {
+		_, err := connection.Exec(ctx, postgresSettings)
+		return err
+	}
+	pool, err := pgxpool.NewWithConfig(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	return &postgresDriver{pool}, nil
+}
+
+func (d *postgresDriver) close() error {
+	d.pool.Close()
+	return nil
+}
+
+func (d *postgresDriver) getSchemaLock() string {
+	return `SELECT pg_advisory_xact_lock(hashtext('proofrelay custody schema'))`
+}
+
+func (d *postgresDriver) runBatch(parent context.Context, statements []statement, isWrite bool) error {
+	ctx, cancel := context.WithCancel(parent)
+	defer cancel()
+	timer := time.AfterFunc(postgresTimeout, cancel)
+	defer timer.Stop()
+	var batch pgx.Batch
+	if isWrite {
+		batch.Queue("BEGIN ISOLATION LEVEL READ COMMITTED")
+	} else {
+		batch.Queue("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")
+	}
+	for _, s := range statements {
+		batch.Queue(s.query, s.arguments...).Query(func(rows pgx.Rows) error {
+			for timer.Reset(postgresTimeout); s.visit != nil && rows.Next(); timer.Reset(postgresTimeout) {
+				if err := s.visit(rows); err != nil {
+					return err
+				}
+			}
+			rows.Close()
+			return rows.Err()
+		})
+	}
+	batch.Queue("COMMIT")
+	err := d.pool.SendBatch(ctx, &batch).Close()
+	if err == nil || parent.Err() != nil {
+		return err
+	}
+	if serverErr, ok := errors.AsType[*pgconn.PgError](err); ok && serverErr.Code == readOnlyTransactionCode {
+		d.pool.Reset() // The server has become a standby.
+	}
+	if ctx.Err() != nil {
+		d.pool.Reset() // The other connections would each time out too.
+		return fmt.Errorf("the server sent nothing for %s", postgresTimeout)
+	}
+	return err
+}

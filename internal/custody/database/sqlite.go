@@ -1,0 +1,100 @@
+package database
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"net/url"
+	"os"
+	"path/filepath"
+
+	_ "modernc.org/sqlite" // Registers the driver "sqlite".
+)
+
+const sqliteReaderCount = 4
+
+// sqliteDriver has one connection for writes, so that writers queue in the process and not on the file's lock.
+type sqliteDriver struct{ writer, readers *sql.DB }
+
+func openSQLite(ctx context.Context, path string) (driver, error) {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return nil, err
+	}
+	// SQLite gives its log files the mode of this file.
+	file, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL, 0o600)
+	if err == nil {
+		err = file.Close()
+	}
+	if err != nil && !errors.Is(err, os.ErrExist) {
+		return nil, err
+	}
+	location := (&url.URL{Scheme: "file", Path: path}).String() + "?_pragma=busy_timeout(10000)"
+	d := new(sqliteDriver)
+	if d.writer, err = sql.Open("sqlite", location+"&_txlock=immediate&_pragma=journal_mode(wal)&_pragma=synchronous(full)&_pragma=cache_size(-65536)"); err != nil {
+		return nil, err
+	}
+	d.writer.SetMaxOpenConns(1)
+	if d.readers, err = sql.Open("sqlite", location+"&_pragma=query_only(true)"); err != nil {
+		return nil, errors.Join(err, d.writer.Close())
+	}
+	d.readers.SetMaxOpenConns(sqliteReaderCount)
+	d.readers.SetMaxIdleConns(sqliteReaderCount)
+	if err := d.writer.PingContext(ctx); err != nil {
+		return nil, errors.Join(fmt.Errorf("open database %s: %w", path, err), d.close())
+	}
+	return d, nil
+}
+
+func (d *sqliteDriver) close() error { return errors.Join(d.readers.Close(), d.writer.Close()) }
+
+func (d *sqliteDriver) getSchemaLock() string { return "" }
+
+func (d *sqliteDriver) runBatch(ctx context.Context, statements []statement, isWrite bool) error {
+	pool := d.readers
+	if isWrite {
+		pool = d.writer
+	}
+	connection, err := pool.Conn(ctx)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	// A context that can end costs a goroutine per statement, so ctx is only checked between statements.
+	tx, err := connection.BeginTx(context.Background(), nil)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = tx.Rollback() }() // It does nothing after a commit, and closes the prepared statements.
+	prepared := make(map[string]*sql.Stmt)
+	for _, s := range statements {
+		if prepared[s.query] == nil {
+			if prepared[s.query], err = tx.Prepare(s.query); err != nil {
+				return err
+			}
+		}
+		if err := errors.Join(ctx.Err(), runPrepared(prepared[s.query], s)); err != nil {
+			return err
+		}
+	}
+	return tx.Commit()
+}
+
+func runPrepared(prepared *sql.Stmt, s statement) error {
+	if s.visit == nil {
+		_, err := prepared.Exec(s.arguments...)
+		return err
+	}
+	rows, err := prepared.Query(s.arguments...)
+	if err != nil {
+		return err
+	}
+	defer rows.Close()
+	for rows.Next() {
+		if err := s.visit(rows); err != nil {
+			return err
+		}
+	}
+	return rows.Err()
+}
