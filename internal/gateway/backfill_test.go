@@ -39,6 +39,15 @@ func sumBackfillBlocks(t *testing.T, registry *prometheus.Registry) (blockCount 
 	return blockCount
 }
 
+// waitForBackfillBlocks returns the first result of sumBackfillBlocks that is a number, which needs the tips of both ledgers.
+func waitForBackfillBlocks(ctx context.Context, t *testing.T, registry *prometheus.Registry) (blockCount float64) {
+	require.NoError(t, poll.WaitUntil(ctx, time.Millisecond, func() bool {
+		blockCount = sumBackfillBlocks(t, registry)
+		return !math.IsNaN(blockCount)
+	}))
+	return blockCount
+}
+
 // startFilteringProxy answers 503 to the requests for which isRefused returns true, and forwards the others.
 func startFilteringProxy(t *testing.T, targetURL string, isRefused func(path string) bool) string {
 	return startInterceptingProxy(t, targetURL, func(writer http.ResponseWriter, request *http.Request) (isAnswered bool) {
@@ -198,7 +207,7 @@ func TestRefusedBlockDownloadsOfAnArchiveKeepTheCopyIncomplete(t *testing.T) {
 	lastCount := refusalCount.Load() + 8
 	require.NoError(t, poll.WaitUntil(ctx, 20*time.Millisecond, func() bool {
 		require.Equal(t, connect.CodeUnavailable, g.requestHeader(ctx, 1))
-		require.Positive(t, sumBackfillBlocks(t, registry))
+		require.Positive(t, waitForBackfillBlocks(ctx, t, registry))
 		return refusalCount.Load() >= lastCount
 	}))
 
@@ -235,7 +244,7 @@ func TestRefusedBlockDownloadsOfAValidatorKeepTheCopyIncomplete(t *testing.T) {
 	g.waitForCoverage(ctx, t, isCurrentWith(eventlog.HeightRange{First: 30, Last: 40}))
 	lastCount := refusalCount.Load() + 3
 	require.NoError(t, poll.WaitUntil(ctx, time.Millisecond, func() bool {
-		require.Positive(t, sumBackfillBlocks(t, registry), "the validator may have older blocks")
+		require.Positive(t, waitForBackfillBlocks(ctx, t, registry), "the validator may have older blocks")
 		return refusalCount.Load() >= lastCount
 	}))
 

@@ -61,7 +61,7 @@ func TestCopiedBatchOfAnArchiveExplainsTheRefundOfALostBlock(t *testing.T) {
 	require.NoError(t, poll.WaitUntil(ctx, 20*time.Millisecond, func() bool {
 		isRepeated := refusalCount.Load() >= 2
 		require.Equal(t, connect.CodeUnavailable, connect.CodeOf(g.requestRefundStatement(ctx)), "the upstream may have the batch")
-		require.Positive(t, sumBackfillBlocks(t, registry))
+		require.Positive(t, waitForBackfillBlocks(ctx, t, registry))
 		return isRepeated
 	}))
 

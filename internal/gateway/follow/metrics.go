@@ -32,7 +32,8 @@ func newMetrics(f *Follower) metrics {
 		if f.GetTip().Height == 0 {
 			return math.NaN()
 		}
-		return float64(f.ListPendingHeights().Merge(f.ListPendingBatchHeights()).Count())
+		// A settlement moves from each of these sets to the next, so this order misses none.
+		return float64(f.ListPendingHeights().Merge(f.Index.ListUnwrittenBatchHeights()).Merge(f.ListPendingBatchHeights()).Count())
 	})
 	addGauge("proofrelay_gateway_disk_available_bytes", "Free space of the index's file system.", func() float64 {
 		return float64(f.Index.GetAvailableBytes())

@@ -44,6 +44,21 @@ func (x *Index) ListUnexplainedSettlements() (events []*protocol.BatchSettled) {
 	return events
 }
 
+// ListUnwrittenBatchHeights returns the missing heights whose batches the unwritten blocks of the tail settle before protocol
+// version 4. ListUnexplainedSettlements has such a settlement only once its block is written.
+func (x *Index) ListUnwrittenBatchHeights() (heights eventlog.Ranges) {
+	unwritten, _ := x.tail.Load().listUnwritten()
+	for _, block := range unwritten {
+		for _, event := range block.Events {
+			settled, isSettlement := event.(*protocol.BatchSettled)
+			if isSettlement && block.Header.Trailer.Version() < protocol.Version4 && !x.GetRanges().Contains(settled.Batch.SourceHeight) {
+				heights = heights.Union(eventlog.HeightRange{First: settled.Batch.SourceHeight, Last: settled.Batch.SourceHeight})
+			}
+		}
+	}
+	return heights
+}
+
 // FindDeliveredBatch returns batch with the packets of the counterparty's BatchReceived, or nil if none is stored.
 func (x *Index) FindDeliveredBatch(batch *protocol.BatchHeader) (*protocol.BatchSent, error) {
 	received, err := x.counterparty.FindDelivery(batch)
