@@ -33,6 +33,8 @@ type Deposit struct {
 	// Denom is the token's name on the ledger of the deposit.
 	Denom  string
 	Amount protocol.Amount
+	// SendFee is what the sender of a send paid on top of Amount. It is zero for a transfer.
+	SendFee protocol.Amount
 	// Memo is the sender's text. Escape it before display.
 	Memo string
 	// ChannelID and Sequence identify the packet of a transfer.
@@ -45,7 +47,9 @@ type Deposit struct {
 
 // DepositPage holds the deposits of one block, which may be none.
 type DepositPage struct {
-	Height   uint64
+	Height uint64
+	// Time is when the validators voted for the block.
+	Time     time.Time
 	Deposits []Deposit
 	// Cursor resumes after this block. Store it for empty pages too, at least occasionally, so that
 	// a restart need not read them again.
@@ -81,6 +85,12 @@ func (l *Ledger) ReadDepositsToSet(
 	ctx context.Context, receivers *AddressSet, cursor Cursor, lastHeight uint64,
 ) iter.Seq2[DepositPage, error] {
 	return l.followDeposits(ctx, cursor, streamEnd{lastHeight: lastHeight, endsOnOutage: true}, newSetFilter(receivers))
+}
+
+// ReadAllDeposits is ReadDepositsToSet for the set of all addresses. It suits a caller that keeps its receivers in a database.
+func (l *Ledger) ReadAllDeposits(ctx context.Context, cursor Cursor, lastHeight uint64) iter.Seq2[DepositPage, error] {
+	filter := depositFilter{isReceiver: func(protocol.Address) bool { return true }, countsAllDeposits: true}
+	return l.followDeposits(ctx, cursor, streamEnd{lastHeight: lastHeight, endsOnOutage: true}, filter)
 }
 
 // maxTipLagBlocks allows for endpoints that lag, together with a local clock that is behind.
@@ -191,14 +201,12 @@ type depositPageBuilder struct {
 	start  Cursor
 
 	page         DepositPage
-	blockTime    time.Time
 	depositCount uint64
 	batches      []depositBatch
 }
 
 func (b *depositPageBuilder) addBlock(block *Block) error {
-	b.page = DepositPage{Height: block.Height(), Cursor: b.ledger.NewCursor(block.Height() + 1)}
-	b.blockTime = block.Header.CommitTime()
+	b.page = DepositPage{Height: block.Height(), Time: block.Header.CommitTime(), Cursor: b.ledger.NewCursor(block.Height() + 1)}
 	if b.filter.countsAllDeposits {
 		b.depositCount = firstSetIndex
 	}
@@ -226,7 +234,7 @@ func (b *depositPageBuilder) addPayment(sender protocol.Address, payment *protoc
 	}
 	b.page.Deposits = append(b.page.Deposits, Deposit{
 		Cursor:   Cursor{Height: b.page.Height, Index: b.depositCount, Origin: b.page.Cursor.Origin},
-		Time:     b.blockTime,
+		Time:     b.page.Time,
 		Sender:   sender,
 		Receiver: payment.Receiver,
 		Denom:    payment.Denom,
@@ -274,6 +282,7 @@ func (b *depositPageBuilder) addSends(event *protocol.SendsExecuted) {
 			deposit.Kind = protocol.OperationSend
 			deposit.SourceLedgerID = b.ledger.ID()
 			deposit.TransactionID = send.ID
+			deposit.SendFee = send.Fee
 		}
 	}
 }

@@ -67,7 +67,7 @@ func (n *testNetwork) commitDeposits() []client.Deposit {
 	return []client.Deposit{first, second, {
 		ID: "kestrel:" + fromOther.ID().String(), Cursor: client.Cursor{Height: 2, Index: 1, Origin: origin},
 		Kind: protocol.OperationSend, SourceLedgerID: "kestrel",
-		Sender: senderKey.Address(), Denom: "ukes", Amount: send.Amount, TransactionID: fromOther.ID(),
+		Sender: senderKey.Address(), Denom: "ukes", Amount: send.Amount, SendFee: send.Fee, TransactionID: fromOther.ID(),
 		Receiver: receiver, Time: n.Kestrel.GetBlock(2).Header.CommitTime(),
 	}}
 }
