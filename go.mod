@@ -36,6 +36,7 @@ require (
 require github.com/mmcloughlin/avo v0.6.0
 
 require (
+	github.com/blinklabs-io/go-bip39 v0.2.1
 	github.com/getkin/kin-openapi v0.153.0
 	github.com/gobwas/ws v1.5.0
 	github.com/jackc/pgx/v5 v5.14.1

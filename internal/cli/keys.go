@@ -17,8 +17,8 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// maxSeedInputSize bounds a seed on standard input: 128 digits, with room for UTF-16 and whitespace.
-const maxSeedInputSize = 1024
+// maxSecretInputSize bounds a seed or a mnemonic on standard input, including UTF-16, numbering and whitespace.
+const maxSecretInputSize = 16 << 10
 
 // addressesByLedger holds the text forms of one address.
 type addressesByLedger map[string]string
@@ -32,11 +32,16 @@ func (m addressesByLedger) writeText(output io.Writer) {
 type keyReport struct {
 	PublicKey protocol.PublicKey `json:"public_key"`
 	Addresses addressesByLedger  `json:"addresses"`
+	// Mnemonic is set only by keys new --mnemonic.
+	Mnemonic string `json:"mnemonic,omitempty"`
 }
 
 func (r keyReport) writeText(output io.Writer) {
 	fmt.Fprintf(output, "public key\t%s\n", r.PublicKey)
 	r.Addresses.writeText(output)
+	if r.Mnemonic != "" {
+		writeMnemonic(output, r.Mnemonic)
+	}
 }
 
 type addressReport struct {
@@ -46,16 +51,16 @@ type addressReport struct {
 func (r addressReport) writeText(output io.Writer) { fmt.Fprintln(output, r.Address) }
 
 func (a *application) newKeysCommand() *cobra.Command {
-	generateKey := func(string) (protocol.PrivateKey, error) { return protocol.GeneratePrivateKey(), nil }
 	return newParentCommand("keys", "Create and inspect account and validator keys",
-		a.newKeyWriteCommand("new FILE", "Generate a key", generateKey),
+		a.newKeyGenerateCommand(),
+		a.newKeyRestoreCommand(),
 		a.newKeyWriteCommand("import FILE", "Store the Ed25519 seed, 64 hexadecimal digits, from standard input",
 			readSeedInput),
 		&cobra.Command{
 			Use:   "show FILE",
 			Short: "Print a key's public key and addresses",
 			Args:  cobra.ExactArgs(1),
-			RunE:  func(_ *cobra.Command, arguments []string) error { return a.showKey(arguments[0]) },
+			RunE:  func(_ *cobra.Command, arguments []string) error { return a.showKey(arguments[0], "") },
 		},
 		a.newKeyAddressCommand(),
 		a.newKeyDeriveCommand(),
@@ -63,8 +68,8 @@ func (a *application) newKeysCommand() *cobra.Command {
 	)
 }
 
-// keySource returns the key to store. It receives the value of --passphrase-file.
-type keySource func(passphrasePath string) (protocol.PrivateKey, error)
+// keySource returns the key to store, and the mnemonic to print, if any. It receives the value of --passphrase-file.
+type keySource func(passphrasePath string) (key protocol.PrivateKey, mnemonic string, err error)
 
 func (a *application) newKeyWriteCommand(usage, summary string, getKey keySource) *cobra.Command {
 	var passphrasePath string
@@ -74,7 +79,7 @@ func (a *application) newKeyWriteCommand(usage, summary string, getKey keySource
 		Short: summary,
 		Args:  cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, arguments []string) error {
-			key, err := getKey(passphrasePath)
+			key, mnemonic, err := getKey(passphrasePath)
 			if err != nil {
 				return err
 			}
@@ -87,7 +92,7 @@ func (a *application) newKeyWriteCommand(usage, summary string, getKey keySource
 			if err := keyfile.Write(arguments[0], key, passphrase); err != nil {
 				return err
 			}
-			return a.showKey(arguments[0])
+			return a.showKey(arguments[0], mnemonic)
 		},
 	}
 	addPassphraseFlag(command, &passphrasePath)
@@ -116,23 +121,23 @@ func (a *application) newKeyAddressCommand() *cobra.Command {
 	return command
 }
 
-func readSeedText() ([]byte, error) {
-	text, err := io.ReadAll(textfile.NewReader(io.LimitReader(os.Stdin, maxSeedInputSize)))
+func readSecretInput() ([]byte, error) {
+	text, err := io.ReadAll(textfile.NewReader(io.LimitReader(os.Stdin, maxSecretInputSize)))
 	if err != nil {
-		return nil, fmt.Errorf("read seed: %w", err)
+		return nil, fmt.Errorf("read standard input: %w", err)
 	}
 	return text, nil
 }
 
-func readSeedInput(string) (protocol.PrivateKey, error) {
-	text, err := readSeedText()
-	if err != nil {
-		return protocol.PrivateKey{}, err
+func readSeedInput(string) (key protocol.PrivateKey, mnemonic string, err error) {
+	text, err := readSecretInput()
+	if err == nil {
+		key, err = keyfile.ParseSeed(text)
 	}
-	return keyfile.ParseSeed(text)
+	return key, "", err
 }
 
-func (a *application) showKey(path string) error {
+func (a *application) showKey(path, mnemonic string) error {
 	publicKey, err := keyfile.ReadPublicKey(path)
 	if err != nil {
 		return err
@@ -141,7 +146,7 @@ func (a *application) showKey(path string) error {
 	if err != nil {
 		return err
 	}
-	return a.printReport(keyReport{PublicKey: publicKey, Addresses: addresses})
+	return a.printReport(keyReport{PublicKey: publicKey, Addresses: addresses, Mnemonic: mnemonic})
 }
 
 func (a *application) formatAddresses(address protocol.Address) (addressesByLedger, error) {

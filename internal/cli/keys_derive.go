@@ -40,7 +40,7 @@ func (f *derivationFlags) loadSeed(passphrasePath string) ([]byte, error) {
 		seed := key.Seed()
 		return seed[:], nil
 	}
-	text, err := readSeedText()
+	text, err := readSecretInput()
 	if err != nil {
 		return nil, err
 	}
@@ -55,12 +55,12 @@ func (a *application) newKeyDeriveCommand() *cobra.Command {
 	var options derivationFlags
 	command := a.newKeyWriteCommand("derive FILE --seed FILE --path PATH",
 		"Store the key at a SLIP-10 path below one seed",
-		func(passphrasePath string) (protocol.PrivateKey, error) {
+		func(passphrasePath string) (key protocol.PrivateKey, mnemonic string, err error) {
 			seed, err := options.loadSeed(passphrasePath)
-			if err != nil {
-				return protocol.PrivateKey{}, err
+			if err == nil {
+				key, err = client.DeriveKey(seed, options.path)
 			}
-			return client.DeriveKey(seed, options.path)
+			return key, "", err
 		})
 	options.addFlags(command, "`PATH` of hardened indexes, such as m/0'/17'")
 	return command

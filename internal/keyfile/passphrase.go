@@ -60,32 +60,54 @@ func readFirstLine(path string) (string, error) {
 	return line, nil
 }
 
-// promptPassphrase requires the same answer to every prompt. It uses raw mode,
-// in which Ctrl-C ends the read, so the terminal's echo is always restored.
+// promptPassphrase requires the same answer to every prompt.
 func promptPassphrase(prompts []string) (passphrase string, err error) {
+	err = runHiddenPrompts("passphrase", func(terminal *term.Terminal) error {
+		for index, prompt := range prompts {
+			answer, err := terminal.ReadPassword(prompt)
+			if err != nil {
+				return err
+			}
+			if index > 0 && answer != passphrase {
+				return errors.New("the passphrases differ")
+			}
+			passphrase = answer
+		}
+		return nil
+	})
+	return passphrase, err
+}
+
+// PromptMnemonic reads lines from the terminal without echo, up to an empty one. The remaining lines of a pasted
+// mnemonic would otherwise reach the shell.
+func PromptMnemonic() (mnemonic string, err error) {
+	err = runHiddenPrompts("mnemonic", func(terminal *term.Terminal) error {
+		for prompt := "Words (hidden; end with an empty line): "; ; prompt = "" {
+			line, err := terminal.ReadPassword(prompt)
+			if err != nil || (line == "" && mnemonic != "") {
+				return err
+			}
+			mnemonic = strings.TrimSpace(mnemonic + " " + line)
+		}
+	})
+	return mnemonic, err
+}
+
+// runHiddenPrompts calls prompt in raw mode, in which Ctrl-C ends a read, so the terminal's echo is always restored.
+func runHiddenPrompts(secretName string, prompt func(*term.Terminal) error) (err error) {
 	descriptor := int(os.Stdin.Fd())
 	previousState, err := term.MakeRaw(descriptor)
 	if err != nil {
-		return "", fmt.Errorf("read passphrase: %w", err)
+		return fmt.Errorf("read %s: %w", secretName, err)
 	}
 	defer func() { err = errors.Join(err, term.Restore(descriptor, previousState)) }()
 	terminal := term.NewTerminal(struct {
 		io.Reader
 		io.Writer
 	}{os.Stdin, os.Stderr}, "")
-	for index, prompt := range prompts {
-		answer, err := terminal.ReadPassword(prompt)
-		if errors.Is(err, io.EOF) {
-			fmt.Fprintln(terminal)
-			return "", errors.New("passphrase entry was canceled")
-		}
-		if err != nil {
-			return "", fmt.Errorf("read passphrase: %w", err)
-		}
-		if index > 0 && answer != passphrase {
-			return "", errors.New("the passphrases differ")
-		}
-		passphrase = answer
+	if err = prompt(terminal); errors.Is(err, io.EOF) {
+		fmt.Fprintln(terminal)
+		return fmt.Errorf("%s entry was canceled", secretName)
 	}
-	return passphrase, nil
+	return err
 }
