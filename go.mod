@@ -40,6 +40,7 @@ require (
 	github.com/getkin/kin-openapi v0.153.0
 	github.com/gobwas/ws v1.5.0
 	github.com/jackc/pgx/v5 v5.14.1
+	github.com/miekg/pkcs11 v1.1.2
 	github.com/rs/cors v1.12.0
 	github.com/schollz/progressbar/v3 v3.19.1
 	modernc.org/sqlite v1.63.0

@@ -4,12 +4,10 @@ import (
 	"cmp"
 	"context"
 	"crypto"
-	"crypto/ed25519"
 	"errors"
 	"slices"
 
 	"github.com/proofrelay/proofrelay/internal/endpoints"
-	"github.com/proofrelay/proofrelay/internal/parallel"
 	"github.com/proofrelay/proofrelay/internal/waitrule"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -44,7 +42,8 @@ func (l *Ledger) NewPaymentLoop(signer crypto.Signer) *PaymentLoop {
 }
 
 // RunRound advances requests for about one block, and returns one result for each, also with an error. Pass a request
-// again until it IsDone. An error that matches ErrUnavailable is an outage. ctx may interrupt a round at any time.
+// again until it IsDone. An error that matches ErrUnavailable or protocol.ErrSignerUnavailable is an outage. ctx may
+// interrupt a round at any time.
 func (loop *PaymentLoop) RunRound(ctx context.Context, requests []TransferRequest, until State) ([]PaymentResult, error) {
 	payments := make([]*payment, len(requests))
 	for index, request := range requests {
@@ -169,7 +168,7 @@ func (loop *PaymentLoop) runRound(ctx context.Context, payments []*payment, unti
 		}
 	}
 	outage := loop.submitPayments(ctx, payments, until)
-	if outage != nil && (!errors.Is(outage, ErrUnavailable) || protocol.GetRejectionCode(outage) == protocol.CodeUpgradePending) {
+	if outage != nil && (!isRoundOutage(outage) || protocol.GetRejectionCode(outage) == protocol.CodeUpgradePending) {
 		return outage
 	}
 	unfinished := loop.selectPayments(payments, until, stepSign, stepSubmit, stepFind)
@@ -242,7 +241,7 @@ func (loop *PaymentLoop) submitPayments(ctx context.Context, payments []*payment
 	}
 	for indexes := range slices.Chunk(loop.selectPayments(payments, until, stepSign, stepSubmit), paymentsPerRequest) {
 		signErr := loop.signPayments(ctx, payments, slices.DeleteFunc(slices.Clone(indexes), func(index int) bool { return !isUnsigned(index) }))
-		if signErr != nil && !errors.Is(signErr, ErrUnavailable) {
+		if signErr != nil && !isRoundOutage(signErr) {
 			return signErr
 		}
 		submitted := filterPayments(pickPayments(payments, indexes), func(p *payment) bool { return p.signed != nil })
@@ -299,34 +298,40 @@ func (loop *PaymentLoop) signPayments(ctx context.Context, payments []*payment, 
 			p.rejection, p.rejectionHeight = err, loop.ledger.getKnownHeight()
 		}
 	}
-	signed, err := signAll(loop.signer, built)
-	if err == nil && loop.OnSigned != nil && len(signed) > 0 {
-		err = loop.OnSigned(ctx, builtIndexes, signed)
-	}
+	return cmp.Or(loop.signBuilt(ctx, payments, builtIndexes, built), outage)
+}
+
+// signBuilt gives the payments at indexes their signed transactions, or the signer's refusal as their rejection.
+func (loop *PaymentLoop) signBuilt(ctx context.Context, payments []*payment, indexes []int, built []*protocol.Transaction) error {
+	signed, refusals, err := SignTransactions(ctx, loop.signer, built)
 	if err != nil {
 		return err
 	}
-	for position, index := range builtIndexes {
-		payments[index].signed, payments[index].validUntilHeight = signed[position], built[position].ValidUntilHeight
-	}
-	return outage
-}
-
-// signAll uses several cores only for a key in memory, because another signer need not be safe for concurrent use.
-func signAll(signer crypto.Signer, transactions []*protocol.Transaction) ([]protocol.SignedTransaction, error) {
-	signed := make([]protocol.SignedTransaction, len(transactions))
-	failures := make([]error, len(transactions))
-	sign := func(index int) { signed[index], failures[index] = transactions[index].SignWith(signer) }
-	if _, isInMemory := signer.(ed25519.PrivateKey); isInMemory {
-		parallel.ForEach(len(transactions), sign)
-		return signed, cmp.Or(failures...)
-	}
-	for index := range transactions {
-		if sign(index); failures[index] != nil {
-			return nil, failures[index]
+	var acceptedIndexes []int
+	var accepted []protocol.SignedTransaction
+	for position, index := range indexes {
+		if refusals[position] == nil {
+			acceptedIndexes, accepted = append(acceptedIndexes, index), append(accepted, signed[position])
+		} else {
+			payments[index].rejection, payments[index].rejectionHeight = refusals[position], loop.ledger.getKnownHeight()
 		}
 	}
-	return signed, nil
+	if loop.OnSigned != nil && len(accepted) > 0 {
+		if err := loop.OnSigned(ctx, acceptedIndexes, accepted); err != nil {
+			return err
+		}
+	}
+	for position, index := range indexes {
+		if refusals[position] == nil {
+			payments[index].signed, payments[index].validUntilHeight = signed[position], built[position].ValidUntilHeight
+		}
+	}
+	return nil
+}
+
+// isRoundOutage reports whether a round continues after err. Payments in flight need no signer.
+func isRoundOutage(err error) bool {
+	return errors.Is(err, ErrUnavailable) || errors.Is(err, protocol.ErrSignerUnavailable)
 }
 
 func (loop *PaymentLoop) findPayments(ctx context.Context, payments []*payment) error {

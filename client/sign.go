@@ -80,7 +80,7 @@ func (l *Ledger) SignTransfer(
 func (l *Ledger) SignTransferWith(
 	ctx context.Context, signer crypto.Signer, request TransferRequest,
 ) (protocol.SignedTransaction, error) {
-	return newExternalSigner(signer)(l.buildPaymentTransaction(ctx, protocol.OperationTransfer, request))
+	return newExternalSigner(ctx, signer)(l.buildPaymentTransaction(ctx, protocol.OperationTransfer, request))
 }
 
 // SignSend signs a payment within this ledger. It submits nothing.
@@ -94,7 +94,7 @@ func (l *Ledger) SignSend(
 func (l *Ledger) SignSendWith(
 	ctx context.Context, signer crypto.Signer, request PaymentRequest,
 ) (protocol.SignedTransaction, error) {
-	return newExternalSigner(signer)(l.buildPaymentTransaction(ctx, protocol.OperationSend, TransferRequest{PaymentRequest: request}))
+	return newExternalSigner(ctx, signer)(l.buildPaymentTransaction(ctx, protocol.OperationSend, TransferRequest{PaymentRequest: request}))
 }
 
 // SignOperation signs any operation with a random nonce, for the protocol version of the verified tip. A zero
@@ -109,7 +109,7 @@ func (l *Ledger) SignOperation(
 func (l *Ledger) SignOperationWith(
 	ctx context.Context, signer crypto.Signer, operation protocol.Operation, validity time.Duration, options ...SignOption,
 ) (protocol.SignedTransaction, error) {
-	return newExternalSigner(signer)(l.buildTransaction(ctx, operation, envelope{duration: validity, confirmUnusual: slices.Contains(options, ConfirmUnusual)}))
+	return newExternalSigner(ctx, signer)(l.buildTransaction(ctx, operation, envelope{duration: validity, confirmUnusual: slices.Contains(options, ConfirmUnusual)}))
 }
 
 // signFunc takes both results of a function that builds a transaction.
@@ -125,12 +125,12 @@ func newKeySigner(key protocol.PrivateKey) signFunc {
 }
 
 // newExternalSigner also verifies each signature, which newKeySigner need not.
-func newExternalSigner(signer crypto.Signer) signFunc {
+func newExternalSigner(ctx context.Context, signer crypto.Signer) signFunc {
 	return func(transaction *protocol.Transaction, buildErr error) (protocol.SignedTransaction, error) {
 		if buildErr != nil {
 			return nil, buildErr
 		}
-		return transaction.SignWith(signer)
+		return SignTransaction(ctx, signer, transaction)
 	}
 }
 

@@ -8,6 +8,13 @@ import (
 	"fmt"
 )
 
+var (
+	// ErrSignerRefused means that an external signer's policy refused one message. It comes with a *Rejection.
+	ErrSignerRefused = errors.New("the signer refused")
+	// ErrSignerUnavailable means that an external signer did not start, timed out, crashed or gave an invalid answer.
+	ErrSignerUnavailable = errors.New("the signer is unavailable")
+)
+
 // Signer returns k as a crypto.Signer.
 func (k PrivateKey) Signer() crypto.Signer { return ed25519.PrivateKey(k.key) }
 

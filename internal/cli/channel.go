@@ -93,11 +93,11 @@ func (a *application) newChannelOperationCommand(
 		if fee.Amount, err = ledger.EstimateFee(ctx, fee.Amount, maxFeeMultiple); err != nil {
 			return err
 		}
-		privateKey, err := key.loadKey()
+		signer, err := key.loadSigner()
 		if err != nil {
 			return err
 		}
-		signed, err := ledger.SignOperation(ctx, privateKey, build(fee), 0)
+		signed, err := ledger.SignOperationWith(ctx, signer, build(fee), 0)
 		if err != nil {
 			return err
 		}

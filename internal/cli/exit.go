@@ -71,7 +71,8 @@ func getExitCode(err error) int {
 		return exitConflict
 	case errors.Is(err, client.ErrHistoryPruned):
 		return exitHistoryPruned
-	case errors.Is(err, client.ErrUnavailable), errors.Is(err, context.DeadlineExceeded), errors.Is(err, relayer.ErrUnsettled):
+	case errors.Is(err, client.ErrUnavailable), errors.Is(err, context.DeadlineExceeded), errors.Is(err, relayer.ErrUnsettled),
+		errors.Is(err, protocol.ErrSignerUnavailable):
 		return exitUnavailable
 	case protocol.GetRejectionCode(err) != "":
 		return exitRejected

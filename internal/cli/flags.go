@@ -2,7 +2,9 @@ package cli
 
 import (
 	"context"
+	"crypto"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 	"strings"
@@ -69,16 +71,42 @@ func (a *application) newLedgerCommand(
 type keyFlags struct {
 	keyPath        string
 	passphrasePath string
+	// loaded is the result of loadSigner.
+	loaded crypto.Signer
 }
 
+// addFlags also makes command.RunE, which must be set, stop an external signer before it returns.
 func (f *keyFlags) addFlags(command *cobra.Command) {
-	command.Flags().StringVar(&f.keyPath, "key", "", "key `FILE` that signs")
+	run := command.RunE
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		defer f.closeSigner()
+		return run(command, arguments)
+	}
+	command.Flags().StringVar(&f.keyPath, "key", "", "key `FILE` or signer file that signs")
 	addPassphraseFlag(command, &f.passphrasePath)
 	RequireFlags(command, "key")
 }
 
 func (f *keyFlags) loadKey() (protocol.PrivateKey, error) {
 	return keyfile.Read(f.keyPath, keyfile.NewPassphraseSource(f.passphrasePath).Get)
+}
+
+// loadSigner is loadKey for a key file or a signer file.
+func (f *keyFlags) loadSigner() (_ crypto.Signer, err error) {
+	f.loaded, err = keyfile.LoadSigner(f.keyPath, keyfile.NewPassphraseSource(f.passphrasePath).Get)
+	return f.loaded, err
+}
+
+func (f *keyFlags) closeSigner() {
+	if closer, isExternal := f.loaded.(io.Closer); isExternal {
+		_ = closer.Close()
+	}
+}
+
+// getPublicKey returns the key of a result of loadSigner, which is always an Ed25519 key.
+func getPublicKey(signer crypto.Signer) protocol.PublicKey {
+	publicKey, _ := protocol.GetSignerKey(signer)
+	return publicKey
 }
 
 func addPassphraseFlag(command *cobra.Command, path *string) {

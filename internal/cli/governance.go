@@ -231,11 +231,15 @@ func (a *application) newApproveCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			validatorKey, err := key.loadKey()
+			signer, err := key.loadSigner()
 			if err != nil {
 				return err
 			}
-			if err := saveApproval(outputPath, approved.operation.SignApproval(approved.LedgerID, validatorKey)); err != nil {
+			signature, err := protocol.SignMessage(signer, approved.operation.GetApprovalBytes(approved.LedgerID))
+			if err != nil {
+				return err
+			}
+			if err := saveApproval(outputPath, signature); err != nil {
 				return err
 			}
 			a.printProgress("Wrote the approval of this proposal to %s:", outputPath)

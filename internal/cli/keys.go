@@ -8,9 +8,11 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/proofrelay/proofrelay/externalsigner"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/internal/fileio/textfile"
 	"github.com/proofrelay/proofrelay/internal/keyfile"
@@ -62,6 +64,7 @@ func (a *application) newKeysCommand() *cobra.Command {
 			Args:  cobra.ExactArgs(1),
 			RunE:  func(_ *cobra.Command, arguments []string) error { return a.showKey(arguments[0], "") },
 		},
+		a.newKeyExternalCommand(),
 		a.newKeyAddressCommand(),
 		a.newKeyDeriveCommand(),
 		a.newKeyListCommand(),
@@ -98,6 +101,24 @@ func (a *application) newKeyWriteCommand(usage, summary string, getKey keySource
 	addPassphraseFlag(command, &passphrasePath)
 	command.Flags().BoolVar(&unencrypted, "unencrypted", false, "store the key without a passphrase")
 	command.MarkFlagsMutuallyExclusive("unencrypted", "passphrase-file")
+	return command
+}
+
+func (a *application) newKeyExternalCommand() *cobra.Command {
+	var timeout time.Duration
+	command := &cobra.Command{
+		Use:     "external FILE -- PROGRAM [ARGUMENT...]",
+		Short:   "Write a signer file, with which --key signs through another program",
+		Example: "  proofrelay keys external hot.signer -- proofrelay-pkcs11-signer --module LIBRARY --token exchange --label hot --pin-file pin",
+		Args:    cobra.MinimumNArgs(2),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if err := keyfile.WriteSigner(command.Context(), arguments[0], arguments[1:], timeout); err != nil {
+				return err
+			}
+			return a.showKey(arguments[0], "")
+		},
+	}
+	command.Flags().DurationVar(&timeout, "timeout", externalsigner.DefaultTimeout, "time that PROGRAM has to start, and to answer each request")
 	return command
 }
 

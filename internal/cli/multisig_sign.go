@@ -195,11 +195,11 @@ func (a *application) newMultisigSignCommand() *cobra.Command {
 					return err
 				}
 			}
-			memberKey, err := key.loadKey()
+			signer, err := key.loadSigner()
 			if err != nil {
 				return err
 			}
-			signature, err := client.SignPartial(&loaded.transaction, memberKey.Signer())
+			signature, err := client.SignPartial(&loaded.transaction, signer)
 			if err != nil {
 				return err
 			}

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"crypto"
 	"errors"
 	"fmt"
 	"slices"
@@ -147,12 +148,12 @@ func (a *application) runPayment(ctx context.Context, options *paymentFlags) err
 	if err := options.checkZeroFee(ctx, ledger); err != nil {
 		return err
 	}
-	key, err := options.key.loadKey()
+	signer, err := options.key.loadSigner()
 	if err != nil {
 		return err
 	}
 	if options.sequence != "" {
-		sequence, err := resolveSequence(ctx, ledger, key.Address(), options.sequence)
+		sequence, err := resolveSequence(ctx, ledger, getPublicKey(signer).Address(), options.sequence)
 		if err != nil {
 			return err
 		}
@@ -170,9 +171,9 @@ func (a *application) runPayment(ctx context.Context, options *paymentFlags) err
 		return err
 	}
 	if request.ID != "" && options.signOnlyPath == "" {
-		return a.payOnce(ctx, ledger, key, request, options.wait)
+		return a.payOnce(ctx, ledger, signer, request, options.wait)
 	}
-	signed, err := signPayment(ctx, ledger, key, request)
+	signed, err := signPayment(ctx, ledger, signer, request)
 	if err != nil {
 		return err
 	}
@@ -191,9 +192,9 @@ func selectDestination(source *client.Ledger, kind protocol.OperationKind) *clie
 }
 
 func signPayment(
-	ctx context.Context, ledger *client.Ledger, key protocol.PrivateKey, request client.TransferRequest,
+	ctx context.Context, ledger *client.Ledger, signer crypto.Signer, request client.TransferRequest,
 ) (protocol.SignedTransaction, error) {
-	if err := checkPayoutSpelling(ctx, ledger, key.Address(), request.ID); err != nil {
+	if err := checkPayoutSpelling(ctx, ledger, getPublicKey(signer).Address(), request.ID); err != nil {
 		return nil, err
 	}
 	transaction, err := ledger.BuildPayment(ctx, request)
@@ -205,7 +206,7 @@ func signPayment(
 			return nil, err
 		}
 	}
-	return transaction.Sign(key), nil
+	return client.SignTransaction(ctx, signer, transaction)
 }
 
 func resolveSequence(ctx context.Context, ledger *client.Ledger, sender protocol.Address, text string) (uint64, error) {

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"crypto"
 	"errors"
 	"fmt"
 	"slices"
@@ -95,7 +96,7 @@ func (a *application) printPayment(ctx context.Context, result paymentResult, wa
 
 // payOnce makes the payment request.ID, or reports the transaction that has used that ID.
 func (a *application) payOnce(
-	ctx context.Context, ledger *client.Ledger, key protocol.PrivateKey, request client.TransferRequest, wait waitFlags,
+	ctx context.Context, ledger *client.Ledger, signer crypto.Signer, request client.TransferRequest, wait waitFlags,
 ) error {
 	result := newUnknownResult(ledger, request.ID, nil)
 	a.payment.markSubmitted()
@@ -103,7 +104,7 @@ func (a *application) payOnce(
 		// Only the inclusion shows which transaction has the ID.
 		options := a.newWaitOptions(ledger, cmp.Or(wait.until, client.StateSaved))
 		for {
-			if request.ID, err = selectSpelling(ctx, ledger, key.Address(), request); err == nil {
+			if request.ID, err = selectSpelling(ctx, ledger, getPublicKey(signer).Address(), request); err == nil {
 				break
 			}
 			if ctx.Err() == nil || result.status.Cause == nil {
@@ -119,7 +120,7 @@ func (a *application) payOnce(
 		}
 		result.identifier = request.ID
 		a.printFeeNotice(ctx, ledger, request.Fee, request.MaxFeeMultiple)
-		result.status, err = ledger.Pay(ctx, key.Signer(), request, options)
+		result.status, err = ledger.Pay(ctx, signer, request, options)
 		return err
 	})
 	if err == nil {
@@ -174,11 +175,11 @@ type cancelFlags struct {
 	signOnlyPath string
 }
 
-func (f *cancelFlags) buildRequest(ctx context.Context, ledger *client.Ledger, key protocol.PrivateKey, spelling string) client.CancelRequest {
+func (f *cancelFlags) buildRequest(ctx context.Context, ledger *client.Ledger, signer crypto.Signer, spelling string) client.CancelRequest {
 	request := f.request
 	request.ID = spelling
 	if request.FeeDenom == "" {
-		request.FeeDenom = selectFeeDenom(ctx, ledger, key.Address(), protocol.CountMinimumFees(1, true))
+		request.FeeDenom = selectFeeDenom(ctx, ledger, getPublicKey(signer).Address(), protocol.CountMinimumFees(1, true))
 	}
 	return request
 }
@@ -224,19 +225,23 @@ func (a *application) newCancelCommand() *cobra.Command {
 		if err := fee.checkZeroFee(ctx, ledger); err != nil {
 			return err
 		}
-		key, err := options.key.loadKey()
+		signer, err := options.key.loadSigner()
 		if err != nil {
 			return err
 		}
 		if options.signOnlyPath == "" {
-			return a.cancelSpellings(ctx, ledger, key, &options)
+			return a.cancelSpellings(ctx, ledger, signer, &options)
 		}
-		transaction, err := ledger.BuildCancel(ctx, options.buildRequest(ctx, ledger, key, options.request.ID))
+		transaction, err := ledger.BuildCancel(ctx, options.buildRequest(ctx, ledger, signer, options.request.ID))
+		if err != nil {
+			return err
+		}
+		signed, err := client.SignTransaction(ctx, signer, transaction)
 		if err != nil {
 			return err
 		}
 		a.printSpellingNotice(options.request.ID)
-		return a.saveTransaction(options.signOnlyPath, ledger, transaction.Sign(key))
+		return a.saveTransaction(options.signOnlyPath, ledger, signed)
 	})
 	command.Use += " --id ID --key FILE"
 	command.Long = summary + ".\n\nAn ID belongs to one account on one ledger, so --ledger must be the paying one."
@@ -257,14 +262,14 @@ func (a *application) printSpellingNotice(identifier string) {
 }
 
 // cancelSpellings prints one result per spelling. It succeeds only if all are cancelled.
-func (a *application) cancelSpellings(ctx context.Context, ledger *client.Ledger, key protocol.PrivateKey, options *cancelFlags) error {
+func (a *application) cancelSpellings(ctx context.Context, ledger *client.Ledger, signer crypto.Signer, options *cancelFlags) error {
 	a.payment.markSubmitted()
 	var results []paymentResult
 	err := options.wait.runWithTimeout(ctx, func(ctx context.Context) error {
 		for _, spelling := range listSpellings(options.request.ID) {
-			request := options.buildRequest(ctx, ledger, key, spelling)
+			request := options.buildRequest(ctx, ledger, signer, spelling)
 			request.OnRetry = a.newRetryPrinter()
-			status, err := ledger.CancelPayment(ctx, key.Signer(), request)
+			status, err := ledger.CancelPayment(ctx, signer, request)
 			if results = append(results, paymentResult{ledger: ledger, identifier: spelling, status: status}); err != nil {
 				return err
 			}

@@ -104,7 +104,7 @@ func (a *application) openStore(options *payoutFlags) (*store.File, error) {
 }
 
 func (f *payoutFlags) formatSender() string {
-	return protocol.FormatAddress(f.Ledger.ID(), f.Key.Address())
+	return protocol.FormatAddress(f.Ledger.ID(), getPublicKey(f.Signer).Address())
 }
 
 func (a *application) newHistoryPrinter(ledger *client.Ledger) func(height, lastHeight uint64) {
@@ -196,7 +196,7 @@ func (a *application) runPayout(ctx context.Context, path string, options *payou
 	if options.Ledger, err = a.openPayingLedger(ctx, options.ledgerID, withdrawals[0].Denom); err != nil {
 		return err
 	}
-	if options.Key, err = options.key.loadKey(); err != nil {
+	if options.Signer, err = options.key.loadSigner(); err != nil {
 		return err
 	}
 	file, err := a.openStore(options)

@@ -49,7 +49,7 @@ func (a *application) newOtherLedgerGuard(flags *payoutFlags, firstLedgerID, fir
 		g.selectingDenom = firstDenom
 	}
 	if flags.stateDirectory != "" {
-		path := filepath.Join(flags.stateDirectory, flags.Key.PublicKey().String()+".signed")
+		path := filepath.Join(flags.stateDirectory, getPublicKey(flags.Signer).String()+".signed")
 		g.signedIDs = payoutfile.SignedIDs{Path: path, LedgerID: flags.Ledger.ID(), OtherLedgerID: other.ID()}
 	}
 	g.options = flags.Options
@@ -110,7 +110,7 @@ func (g *otherLedgerGuard) checkLedgerChoice(ctx context.Context) error {
 	if !g.isSecondLedger {
 		return nil
 	}
-	balances, err := other.GetBalances(ctx, g.flags.Key.Address())
+	balances, err := other.GetBalances(ctx, getPublicKey(g.flags.Signer).Address())
 	if err == nil && len(balances.Coins) > 0 {
 		return newUsageError("the key also has funds on ledger %s, where another run may be paying these ids; pass --ledger %s to pay from %[2]s",
 			other.ID(), g.flags.Ledger.ID())
@@ -157,7 +157,7 @@ func (g *otherLedgerGuard) checkUnusedIDs(ctx context.Context, ids []string) (un
 func (g *otherLedgerGuard) openPayer() (err error) {
 	other := g.options.Ledger
 	if identity := other.Identity(); identity.GenesisVersion < protocol.Version4 {
-		sender := protocol.FormatAddress(other.ID(), g.flags.Key.Address())
+		sender := protocol.FormatAddress(other.ID(), getPublicKey(g.flags.Signer).Address())
 		paths := migrate.ListOtherLedgerStores(g.flags.stateDirectory, g.flags.storePath, identity.NetworkID, g.flags.formatSender(), sender)
 		if err := migrate.CopyStore(g.options.Store, identity.NetworkID, sender, paths...); err != nil {
 			return err

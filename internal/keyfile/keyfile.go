@@ -1,7 +1,8 @@
 // Package keyfile stores one Ed25519 key per JSON file. The public key is always
 // readable, and the seed is encrypted with an age passphrase unless the
 // passphrase is empty. A key file is never overwritten, and no error message
-// contains its secret.
+// contains its secret. A signer file has the same form, with the command of an
+// external signer instead of a seed.
 package keyfile
 
 import (
@@ -29,12 +30,14 @@ const FormatVersion = 1
 // ErrWrongPassphrase reports that the passphrase does not decrypt a key file.
 var ErrWrongPassphrase = errors.New("passphrase is incorrect")
 
-// document is the contents of a key file. It has Seed or EncryptedSeed.
+// document is the contents of a key file. It has Seed, EncryptedSeed or Command.
 type document struct {
 	Version       int                `json:"version"`
 	PublicKey     protocol.PublicKey `json:"public_key"`
 	Seed          string             `json:"seed,omitempty"`           // hexadecimal
 	EncryptedSeed []byte             `json:"encrypted_seed,omitempty"` // an age file that holds Seed
+	Command       []string           `json:"command,omitempty"`
+	Timeout       tomlfile.Duration  `json:"timeout,omitzero"`
 }
 
 // Write creates a key file at path that only its owner can read. An empty
@@ -44,6 +47,10 @@ func Write(path string, key protocol.PrivateKey, passphrase string) error {
 	if err != nil {
 		return fmt.Errorf("encode key file %s: %w", path, err)
 	}
+	return createFile(path, contents)
+}
+
+func createFile(path string, contents []byte) error {
 	if err := durablefile.Create(path, append(contents, '\n'), 0o600); err != nil {
 		return fmt.Errorf("create key file: %w", err)
 	}
@@ -107,10 +114,16 @@ func (d document) validate() error {
 	if d.PublicKey == (protocol.PublicKey{}) {
 		return errors.New("public_key is missing")
 	}
+	if d.Command != nil && (d.Seed != "" || d.EncryptedSeed != nil) {
+		return errors.New("it has both a command and a seed")
+	}
 	return tomlfile.CheckVersion(d.Version, FormatVersion)
 }
 
 func (d document) decodeKey(getPassphrase func() (string, error)) (key protocol.PrivateKey, err error) {
+	if d.Command != nil {
+		return key, errors.New("it names an external signer, but this use needs the seed")
+	}
 	seed := []byte(d.Seed)
 	if d.EncryptedSeed != nil {
 		if seed, err = decryptSeed(d.EncryptedSeed, getPassphrase); err != nil {
