@@ -41,8 +41,8 @@ const (
 var laneProperties = [laneCount]struct {
 	name     string
 	maxItems int
-	// sixteenths is the lane's maximum share of ProposalOptions.MaxBytes. The shares add up to
-	// the whole, so the order in which the lanes are filled does not matter.
+	// sixteenths is the lane's share of ProposalOptions.MaxBytes. The shares add up to the whole, so the order in
+	// which the lanes are filled does not matter. Only deliveries exceed theirs, by what the others cannot use.
 	sixteenths int64
 }{
 	headerLane:      {"header", MaxBlockHeaders, 1},

@@ -77,7 +77,7 @@ func TestLaneFullOfSmallBatchesOmitsNoPacket(t *testing.T) {
 	parent := f.Osprey.State()
 	options := ledger.ProposalOptions{MaxBytes: batchCount * paddedEnvelopeSize}
 	honest := parent.Propose(candidates, options)
-	require.Less(t, honest.Result.Counts.CreditedPackets, batchCount/2)
+	require.Less(t, honest.Result.Counts.CreditedPackets, batchCount*10/16)
 	require.Zero(t, parent.CountOmittedPackets(honest.Block, honest.Result.State, candidates.Relays, options))
 	empty := parent.Propose(new(ledger.Block), options)
 	require.Equal(t, batchCount, parent.CountOmittedPackets(empty.Block, empty.Result.State, candidates.Relays, options))

@@ -25,6 +25,8 @@ type proposalBudget struct {
 	usage          blockUsage
 	encodedBytes   [laneCount]int64
 	remainingBytes int64
+	// extraDeliveryBytes is what deliveries may use beyond their share of MaxBytes.
+	extraDeliveryBytes int64
 }
 
 func newProposalBudget(options ProposalOptions, limits *BlockLimits) proposalBudget {
@@ -38,7 +40,24 @@ func newProposalBudget(options ProposalOptions, limits *BlockLimits) proposalBud
 }
 
 func (b *proposalBudget) getMaxEncodedBytes(target lane) int64 {
-	return b.options.MaxBytes / 16 * laneProperties[target].sixteenths
+	share := b.options.MaxBytes / 16 * laneProperties[target].sixteenths
+	if target == deliveryLane {
+		return share + b.extraDeliveryBytes
+	}
+	return share
+}
+
+// extendDeliveryLane gives deliveries the bytes that neither the other messages nor a full lane of bundles can use.
+// A halt leaves one batch per source block, so proofs fill the deliveries' own share long before packets fill the lane.
+// The result does not depend on the block's bundles, which a preview selects after its relay messages.
+func (b *proposalBudget) extendDeliveryLane(messages []*Relay) {
+	neededBytes := [laneCount]int64{transactionLane: MaxBlockBundles * itemOverhead}
+	for _, relay := range messages {
+		neededBytes[relay.getLane()] += int64(len(relay.Envelope) + itemOverhead)
+	}
+	for other := deliveryLane + 1; other < laneCount; other++ {
+		b.extraDeliveryBytes += max(0, b.getMaxEncodedBytes(other)-neededBytes[other])
+	}
 }
 
 // hasFilledShare reports whether a lane has reached 1/divisor of any of its limits.

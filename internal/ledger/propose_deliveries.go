@@ -134,6 +134,7 @@ func (b *BatchBody) findNextTimeout(height uint64) uint64 {
 // the delivery lane.
 func selectShare(budget *proposalBudget, candidates []*deliveryCandidate, divisor int, isEligible func(*deliveryCandidate) bool) {
 	share := newProposalBudget(budget.options, budget.usage.limits)
+	share.extraDeliveryBytes = budget.extraDeliveryBytes
 	for _, candidate := range candidates {
 		if share.hasFilledShare(deliveryLane, divisor) {
 			return

@@ -50,11 +50,38 @@ func (f *backlogFixture) deliverBlock() (delivered []protocol.BatchID) {
 		}
 	}
 	laneBytes := paddedEnvelopeSize * (2*(laneBatchCount+f.extraLaneBatches) + 1) / 2
-	block, _ := f.Osprey.CommitProposal(candidates, ledger.ProposalOptions{MaxBytes: laneBytes * 16 / 7, PacketBudget: f.packetBudget})
+	// Deliveries have seven sixteenths, and the three of the idle settlement and pruning lanes.
+	block, _ := f.Osprey.CommitProposal(candidates, ledger.ProposalOptions{MaxBytes: laneBytes * 16 / 10, PacketBudget: f.packetBudget})
 	for _, event := range ledgertest.DecodeEvents[*protocol.BatchReceived](f.t, block) {
 		delivered = append(delivered, event.Batch.BatchID)
 	}
 	return delivered
+}
+
+func TestDeliveriesUseOnlyTheBytesThatOtherLanesCannot(t *testing.T) {
+	const (
+		maxBytes      = 16 << 20
+		envelopeSize  = 1<<20 - 1000
+		deliveryCount = 14
+	)
+	// Of the 16 MiB, headers keep 1, and bundles 1.5.
+	for settlementCount, expectedCount := range []int{13, 12, 11, 11} {
+		f := &backlogFixture{fixture: newFixture(t)}
+		for range settlementCount {
+			f.Osprey.CommitTransactions(signTransfer(f.Osprey, 0))
+		}
+		f.Kestrel.CommitRelays(f.Kestrel.ListPendingRelays()...)
+		f.sendBatches(deliveryCount, 0, distantTimeout)
+		candidates := f.Osprey.BuildRelayBlock(f.Osprey.ListPendingRelays()...)
+		for _, relay := range candidates.Relays {
+			if relay.Message.Kind != protocol.RelayHeader {
+				relay.Envelope = append(relay.Envelope, make([]byte, envelopeSize-len(relay.Envelope))...)
+			}
+		}
+		block, _ := f.Osprey.CommitProposal(candidates, ledger.ProposalOptions{MaxBytes: maxBytes})
+		require.Len(t, ledgertest.DecodeEvents[*protocol.BatchReceived](t, block), expectedCount)
+		require.Len(t, ledgertest.DecodeEvents[*protocol.BatchSettled](t, block), min(settlementCount, 2))
+	}
 }
 
 func TestRecentBatchLandsInTheNextBlockWhileABacklogDrains(t *testing.T) {

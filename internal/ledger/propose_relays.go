@@ -30,6 +30,7 @@ func (b *ProposalBuilder) addRelays(candidates []*Relay) {
 		}
 	}
 	optionalHeaders := b.addHeaders(headers)
+	b.budget.extendDeliveryLane(messages)
 	messages, deliveredCount := b.selectDeliveries(messages)
 	messages = b.selectSettlements(messages, deliveredCount)
 	if !b.block.isTrial {
