@@ -22,7 +22,8 @@ import (
 )
 
 // A watch may never finish: its ID can be invented, or no relayer may run. It then
-// ends at these ages, and a client that still waits repeats it.
+// ends at these ages, and a client that still waits repeats it. The age restarts while the watch is kept through a
+// lag. Otherwise the first block after a long halt would end all watches at once, just before their results.
 const (
 	maxUnknownAge = 2 * time.Minute
 	maxWatchAge   = time.Hour
@@ -45,12 +46,13 @@ type Watch struct {
 	ctx               context.Context
 	sink              Sink
 	task, releaseTask *watch.Task
-	startTime         time.Time
 	untilState        proofrelayv1.TransactionState
 	challenge         []byte
 
 	mutex sync.Mutex
 	tracker
+	// ageStartTime is when the watch started, or was last kept through a lag.
+	ageStartTime time.Time
 	// knownState is the latest state that the client does not need. sentState is the latest one that it was sent, and
 	// sentRejection the reason that came with that.
 	knownState, sentState proofrelayv1.TransactionState
@@ -85,20 +87,20 @@ func (g *Gateway) NewWatch(ctx context.Context, query *proofrelayv1.WatchTransac
 		return nil, err
 	}
 	w := &Watch{
-		gateway:    g,
-		ctx:        ctx,
-		sink:       sink,
-		startTime:  time.Now(),
-		untilState: cmp.Or(query.GetUntil(), stateRefunded),
-		challenge:  query.GetChallenge(),
-		tracker:    tracker{ledger: ledger, reference: reference},
-		knownState: query.GetKnownState(),
+		gateway:      g,
+		ctx:          ctx,
+		sink:         sink,
+		ageStartTime: time.Now(),
+		untilState:   cmp.Or(query.GetUntil(), stateRefunded),
+		challenge:    query.GetChallenge(),
+		tracker:      tracker{ledger: ledger, reference: reference},
+		knownState:   query.GetKnownState(),
 	}
 	if len(query.GetTransaction()) > 0 {
 		w.firstSignedHeight = reference.FirstValidHeight
 	}
 	if query.ExplainAfterMs != nil {
-		w.explanation = &explanation{dueTime: w.startTime.Add(time.Duration(query.GetExplainAfterMs()) * time.Millisecond)}
+		w.explanation = &explanation{dueTime: time.Now().Add(time.Duration(query.GetExplainAfterMs()) * time.Millisecond)}
 		if w.knownState == stateSaved && len(query.GetTransaction()) > 0 {
 			w.explanation.defersSaved = true
 			w.knownState = statePending
@@ -261,11 +263,11 @@ func (w *Watch) checkProgress(checkCurrent func(*mirror.Ledger) error, tolerates
 		deciding = w.ledger.Counterparty
 	}
 	lagErr := checkCurrent(deciding)
-	if lagErr != nil && toleratesLag {
-		return nil
-	}
-	if err := cmp.Or(lagErr, checkWatchAge(w.state, time.Since(w.startTime))); err != nil {
+	if err := w.checkLagAndAge(lagErr, toleratesLag); err != nil {
 		return connect.NewError(connect.CodeUnavailable, err)
+	}
+	if lagErr != nil {
+		return nil
 	}
 	if w.transaction != nil {
 		return w.checkGap()
@@ -287,6 +289,14 @@ func (w *Watch) checkGap() error {
 		return err
 	}
 	return w.checkSettlementVisible()
+}
+
+func (w *Watch) checkLagAndAge(lagErr error, toleratesLag bool) error {
+	if lagErr != nil && toleratesLag {
+		w.ageStartTime = time.Now()
+		return nil
+	}
+	return cmp.Or(lagErr, checkWatchAge(w.state, time.Since(w.ageStartTime)))
 }
 
 func checkWatchAge(state proofrelayv1.TransactionState, age time.Duration) error {
