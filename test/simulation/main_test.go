@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime/pprof"
 	"strconv"
 	"strings"
 	"testing"
@@ -129,6 +130,7 @@ func simulateAndExit(t *testing.T, seed uint64) {
 		}
 		c := newCluster(drawn, t.TempDir())
 		c.operator.Run(c.executePlan)
+		pprof.StopCPUProfile() // os.Exit skips the end of -test.cpuprofile.
 		if c.recorder.writeReport(os.Stdout, c.plan) > 0 {
 			os.Exit(1)
 		}

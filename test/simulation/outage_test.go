@@ -4,6 +4,8 @@ import (
 	"context"
 	"flag"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -72,6 +74,38 @@ func drawOutagePlan(seed uint64, duration time.Duration) *plan {
 		p.addCustomer(gatewayWallet, p.IntN(2), p.drawDuration(halt.getRepairOffset(), endOffset))
 	}
 	return p.plan
+}
+
+// checkLongOutage requires that every wallet has verified its outcome, and that the repair has not made the waiting
+// wallets reconnect. It also fails if the plan has missed one of the cases for which it exists.
+func (c *cluster) checkLongOutage() {
+	halt := c.plan.faults[0]
+	var longestWait time.Duration
+	var refundCount int
+	for _, s := range c.recorder.sessions {
+		if s.kind.hasManyTransfers() {
+			continue
+		}
+		if s.outcome == "" {
+			c.recorder.reportSessionViolation(ruleLongOutage, s, "has verified no outcome")
+		}
+		isNewWatch := func(e event) bool {
+			return e.offset >= halt.getRepairOffset() && strings.HasSuffix(e.description, "calls WatchTransaction")
+		}
+		if s.kind == gatewayWallet && s.submitOffset < halt.getRepairOffset()-time.Minute && slices.ContainsFunc(s.events, isNewWatch) {
+			c.recorder.reportSessionViolation(ruleLongOutage, s, "has repeated its watch after the repair")
+		}
+		if s.kind == gatewayWallet && isCredited(s.outcome) {
+			longestWait = max(longestWait, s.outcomeOffset-s.submitOffset)
+		}
+		if s.kind == haltedSourceWallet && s.outcome == client.StateRefunded {
+			refundCount++
+		}
+	}
+	if minWait := halt.duration * 9 / 10; longestWait < minWait || (refundCount == 0 && halt.duration > client.DefaultTimeout) {
+		c.recorder.reportViolation(ruleLongOutage, "the longest wait is %s and %d transfers passed the default timeout, expected at least %s and 1",
+			longestWait, refundCount, minWait)
+	}
 }
 
 // sendSteadily submits dailyAverageRate new transfers each second.

@@ -29,6 +29,7 @@ const (
 	ruleLatency          rule = "latency"
 	ruleCopy             rule = "copy"
 	ruleRequestCount     rule = "request-count"
+	ruleLongOutage       rule = "long-outage"
 )
 
 // checkRecord runs after all customers and faults have ended.
@@ -52,6 +53,9 @@ func (c *cluster) checkRecord() {
 		c.checkLatency(s)
 		c.checkCopy(s)
 		c.checkRequestCount(s)
+	}
+	if c.plan.extraDuration > 0 {
+		c.checkLongOutage()
 	}
 }
 

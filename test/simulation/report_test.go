@@ -9,8 +9,12 @@ import (
 	"github.com/proofrelay/proofrelay/client"
 )
 
-// maxReportsPerRule limits the violations that are printed. Only the first of a rule has a timeline.
-const maxReportsPerRule = 10
+const (
+	// maxReportsPerRule limits the violations that are printed. Only the first of a rule has a timeline.
+	maxReportsPerRule = 10
+	// timelineEndLength is how many lines of a long timeline are printed from each of its ends.
+	timelineEndLength = 150
+)
 
 type violation struct {
 	rule rule
@@ -54,6 +58,11 @@ func (r *recorder) writeReport(output io.Writer, executed *plan) (violationCount
 	for _, injected := range executed.faults {
 		fmt.Fprintf(output, "fault at %.3f: %s\n", injected.offset.Seconds(), injected)
 	}
+	violationCounts := make(map[rule]int)
+	for _, found := range r.violations {
+		violationCounts[found.rule]++
+	}
+	fmt.Fprintf(output, "violations by rule: %v; at most %d of each follow\n", violationCounts, maxReportsPerRule)
 	reportCounts := make(map[rule]int)
 	for _, found := range r.violations {
 		reportCounts[found.rule]++
@@ -61,12 +70,20 @@ func (r *recorder) writeReport(output io.Writer, executed *plan) (violationCount
 			fmt.Fprintf(output, "VIOLATION of %s in seed %d: %s\n", found.rule, executed.seed, found.description)
 		}
 		if reportCounts[found.rule] == 1 {
-			for _, line := range r.buildTimeline(found) {
-				fmt.Fprintf(output, "%12.3f  %s\n", line.offset.Seconds(), line.description)
-			}
+			writeTimeline(output, r.buildTimeline(found))
 		}
 	}
 	return len(r.violations)
+}
+
+func writeTimeline(output io.Writer, timeline []event) {
+	if omittedCount := len(timeline) - 2*timelineEndLength; omittedCount > 1 {
+		omission := event{timeline[timelineEndLength].offset, fmt.Sprintf("... %d lines that only the log has", omittedCount)}
+		timeline = slices.Replace(timeline, timelineEndLength, timelineEndLength+omittedCount, omission)
+	}
+	for _, line := range timeline {
+		fmt.Fprintf(output, "%12.3f  %s\n", line.offset.Seconds(), line.description)
+	}
 }
 
 // buildTimeline merges a customer's events with the faults and blocks of that time. It requires r.mutex.
