@@ -12,6 +12,7 @@
 package balanceleaf
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -69,11 +70,12 @@ func SelectSide(address *protocol.Address, depth int) int {
 
 // CutRecord splits a non-empty bucket after its first record.
 func (b Bucket) CutRecord() (Record, Bucket) {
-	size := b.getFirstRecordSize()
+	size := b.GetFirstRecordSize()
 	return Record(b[:size]), b[size:]
 }
 
-func (b Bucket) getFirstRecordSize() int {
+// GetFirstRecordSize returns the size of the first record of a non-empty bucket.
+func (b Bucket) GetFirstRecordSize() int {
 	return recordHeaderSize + int(binary.BigEndian.Uint16(b[protocol.AddressSize:]))
 }
 
@@ -107,7 +109,7 @@ func (b Bucket) SplitAt(address *protocol.Address) (below Bucket, own Record, ab
 
 // StartsWithRecord reports whether b is long enough for CutRecord.
 func (b Bucket) StartsWithRecord() bool {
-	return len(b) >= recordHeaderSize && len(b) >= b.getFirstRecordSize()
+	return len(b) >= recordHeaderSize && len(b) >= b.GetFirstRecordSize()
 }
 
 // Validate returns an error unless b is canonical.
@@ -118,7 +120,7 @@ func (b Bucket) Validate() error {
 			return fmt.Errorf("account record is truncated at %d bytes", len(b))
 		}
 		record, b = b.CutRecord()
-		if previous != nil && previous.Address().Compare(*record.Address()) >= 0 {
+		if previous != nil && bytes.Compare(previous.Address()[:], record.Address()[:]) >= 0 {
 			return fmt.Errorf("address %x is out of order", record.Address()[:])
 		}
 		if !record.hasCanonicalBalances() {

@@ -56,13 +56,16 @@ func decodeAmount(encoded []byte) protocol.Amount {
 
 func (r Record) hasCanonicalBalances() bool {
 	previousIndex := -1
-	for reader := protocol.NewReader(r[recordHeaderSize:]); reader.Len() > 0; {
-		index := int(reader.ReadUint8("denom_index"))
-		amount := reader.ReadAmount("amount")
-		if reader.Err() != nil || index <= previousIndex || amount.IsZero() {
+	for rest := r[recordHeaderSize:]; len(rest) > 0; {
+		if len(rest) <= balanceHeaderSize {
 			return false
 		}
-		previousIndex = index
+		index, length := int(rest[0]), int(rest[1])
+		rest = rest[balanceHeaderSize:]
+		if index <= previousIndex || length == 0 || length >= protocol.MaxAmountSize || length > len(rest) || rest[0] == 0 {
+			return false
+		}
+		previousIndex, rest = index, rest[length:]
 	}
 	return previousIndex >= 0
 }
@@ -77,10 +80,29 @@ func AppendRecord(buffer Bucket, address *protocol.Address, balances []Balance) 
 			buffer = protocol.AppendAmount(append(buffer, balance.DenomIndex), balance.Amount)
 		}
 	}
+	return finishRecord(buffer, start)
+}
+
+// finishRecord sets the length of the record from start to the end of buffer, or removes the record if it has no balance.
+func finishRecord(buffer Bucket, start int) Bucket {
 	balancesSize := len(buffer) - start - recordHeaderSize
 	if balancesSize == 0 {
 		return buffer[:start]
 	}
 	binary.BigEndian.PutUint16(buffer[start+protocol.AddressSize:], uint16(balancesSize))
 	return buffer
+}
+
+// AppendEncodedRecord is AppendRecord for amounts, which is protocol.AppendAmount of each denom index from 0.
+func AppendEncodedRecord(buffer Bucket, address *protocol.Address, amounts []byte) Bucket {
+	start := len(buffer)
+	buffer = append(append(buffer, address[:]...), 0, 0)
+	for denomIndex := uint8(0); len(amounts) > 0; denomIndex++ {
+		size := 1 + int(amounts[0])
+		if size > 1 {
+			buffer = append(append(buffer, denomIndex), amounts[:size]...)
+		}
+		amounts = amounts[size:]
+	}
+	return finishRecord(buffer, start)
 }

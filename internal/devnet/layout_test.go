@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/balanceleaf"
 	"github.com/proofrelay/proofrelay/internal/genesis"
 	"github.com/proofrelay/proofrelay/internal/keyfile"
 	"github.com/proofrelay/proofrelay/internal/validator/config"
@@ -59,14 +60,13 @@ func TestMovedDirectoryIsStillConsistent(t *testing.T) {
 	alice, err := keyfile.ReadPublicKey(devnet.GetAccountKeyPath("alice"))
 	require.NoError(t, err)
 	balances := make(map[protocol.Address]protocol.Amount)
-	require.NoError(t, initial.Ledgers[1].ScanAccounts(func(accounts []genesis.Account) func() error {
-		return func() error {
-			for _, account := range accounts {
-				balances[account.Address] = account.Balances[0]
-			}
-			return nil
+	_, err = initial.Ledgers[1].ScanAccounts(func(records balanceleaf.Bucket) error {
+		for record := range records.Records() {
+			balances[*record.Address()] = record.GetAmount(0)
 		}
-	}))
+		return nil
+	})
+	require.NoError(t, err)
 	require.Equal(t, protocol.NewAmount(DemoBalance), balances[alice.Address()])
 }
 

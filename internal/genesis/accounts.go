@@ -8,10 +8,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/bits"
 	"os"
 	"runtime"
 	"slices"
+	"sync"
 
+	"github.com/proofrelay/proofrelay/internal/balanceleaf"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -29,16 +32,23 @@ type Account struct {
 	Balances []protocol.Amount
 }
 
-// AddBalances adds an account's balances to supplies. Both have one amount per entry of denoms.
-func AddBalances(denoms []Denom, supplies, balances []protocol.Amount) error {
+// addBalances adds an account's balances to supplies. Both have one amount per entry of denoms.
+func addBalances(denoms []Denom, supplies, balances []protocol.Amount) error {
 	if len(balances) != len(supplies) {
 		return fmt.Errorf("account has %d balances, expected %d", len(balances), len(supplies))
 	}
 	for index := range balances {
-		var ok bool
-		if supplies[index], ok = supplies[index].Add(balances[index]); !ok {
-			return fmt.Errorf("total supply of denom %q overflows 256 bits", denoms[index].Name)
+		if err := addBalance(denoms[index].Name, &supplies[index], balances[index]); err != nil {
+			return err
 		}
+	}
+	return nil
+}
+
+func addBalance(denom string, supply *protocol.Amount, balance protocol.Amount) error {
+	var ok bool
+	if *supply, ok = supply.Add(balance); !ok {
+		return fmt.Errorf("total supply of denom %q overflows 256 bits", denom)
 	}
 	return nil
 }
@@ -59,7 +69,7 @@ func (l *Ledger) WriteAccounts(path string, accounts []Account) error {
 	var previous []byte
 	for index := range accounts {
 		account := &accounts[index]
-		if err := cmp.Or(l.checkOrder(previous, account.Address[:]), AddBalances(l.Denoms, supplies, account.Balances)); err != nil {
+		if err := cmp.Or(l.checkOrder(previous, account.Address[:]), addBalances(l.Denoms, supplies, account.Balances)); err != nil {
 			return err
 		}
 		previous = account.Address[:]
@@ -84,62 +94,78 @@ func (l *Ledger) WriteAccounts(path string, accounts []Account) error {
 	return err
 }
 
-// AccountVisitor receives consecutive accounts, concurrently with other calls. The functions that it returns are
-// called one at a time, in ascending order of address, and accounts is valid until then.
-type AccountVisitor func(accounts []Account) (collect func() error)
+// AccountScanner passes all accounts that have a balance to visit, in ascending order of address and one call at a
+// time. records is valid during that call. supplies has the sum of the balances for each native denom.
+type AccountScanner func(visit func(records balanceleaf.Bucket) error) (supplies []protocol.Amount, err error)
 
-// ScanAccounts passes the accounts of l.AccountsFile to visit. It streams the file, and so can compare it with
+// accountChunk is a part of an accounts file. A goroutine converts it, and then closes converted.
+type accountChunk struct {
+	contents  []byte
+	converted chan struct{}
+	records   balanceleaf.Bucket
+	supplies  []protocol.Amount
+	err       error
+}
+
+// ScanAccounts is the AccountScanner of l.AccountsFile. It streams the file, and so can compare it with
 // l.AccountsHash only at the end: after an error the caller must discard what it has collected.
-func (l *Ledger) ScanAccounts(visit AccountVisitor) error {
+func (l *Ledger) ScanAccounts(visit func(records balanceleaf.Bucket) error) (supplies []protocol.Amount, err error) {
 	file, err := os.Open(l.AccountsFile)
 	if err != nil {
-		return fmt.Errorf("accounts_file of ledger %s: %w", l.ID, err)
+		return nil, fmt.Errorf("accounts_file of ledger %s: %w", l.ID, err)
 	}
 	defer file.Close()
 	digest := sha256.New()
 	contents := bufio.NewReaderSize(io.TeeReader(file, digest), accountsChunkBytes)
-	// results has one channel for each chunk that is being decoded, in the order of the file.
-	results := make(chan chan func() error, 2*runtime.GOMAXPROCS(0))
-	var splitErr, collectErr error
+	chunks := make(chan *accountChunk, 2*runtime.GOMAXPROCS(0))
+	spareChunks := sync.Pool{New: func() any { return new(accountChunk) }}
+	var splitErr, visitErr error
 	go func() {
-		defer close(results)
-		splitErr = l.splitRecords(contents, func(records []byte, accountCount int) {
-			result := make(chan func() error, 1)
-			results <- result
-			go func() { result <- l.visitRecords(records, accountCount, visit) }()
+		defer close(chunks)
+		splitErr = l.splitRecords(contents, func(accounts []byte) {
+			chunk := spareChunks.Get().(*accountChunk)
+			chunk.contents = append(chunk.contents[:0], accounts...)
+			chunk.converted = make(chan struct{})
+			chunks <- chunk
+			go func() {
+				chunk.records, chunk.supplies, chunk.err = l.convertAccounts(chunk.contents, chunk.records[:0])
+				close(chunk.converted)
+			}()
 		})
 	}()
-	for result := range results {
-		if collect := <-result; collectErr == nil {
-			collectErr = collect()
+	supplies = make([]protocol.Amount, len(l.Denoms))
+	for chunk := range chunks {
+		<-chunk.converted
+		if visitErr = cmp.Or(visitErr, chunk.err); visitErr == nil {
+			visitErr = cmp.Or(addBalances(l.Denoms, supplies, chunk.supplies), visit(chunk.records))
 		}
+		spareChunks.Put(chunk)
 	}
 	if _, err := io.Copy(io.Discard, contents); err != nil {
-		return fmt.Errorf("accounts_file of ledger %s: %w", l.ID, err)
+		return nil, fmt.Errorf("accounts_file of ledger %s: %w", l.ID, err)
 	}
 	if actual := protocol.Hash(digest.Sum(nil)); actual != l.AccountsHash {
-		return fmt.Errorf("%s: SHA-256 digest is %s, but accounts_sha256 is %s", l.AccountsFile, actual, l.AccountsHash)
+		return nil, fmt.Errorf("%s: SHA-256 digest is %s, but accounts_sha256 is %s", l.AccountsFile, actual, l.AccountsHash)
 	}
-	if err := cmp.Or(collectErr, splitErr); err != nil {
-		return fmt.Errorf("%s: %w", l.AccountsFile, err)
+	if err := cmp.Or(visitErr, splitErr); err != nil {
+		return nil, fmt.Errorf("%s: %w", l.AccountsFile, err)
 	}
-	return nil
+	return supplies, nil
 }
 
 // splitRecords checks the order of the records in contents, and passes chunks of whole records to visit.
-func (l *Ledger) splitRecords(contents *bufio.Reader, visit func(records []byte, accountCount int)) error {
+func (l *Ledger) splitRecords(contents *bufio.Reader, visit func(accounts []byte)) error {
 	if format, _ := contents.Peek(len(accountsFormat)); string(format) != accountsFormat {
 		return fmt.Errorf("format is %q, expected %q", format, accountsFormat)
 	}
 	_, _ = contents.Discard(len(accountsFormat)) // Discarding peeked bytes cannot fail.
 	var previous []byte
 	for {
-		peeked, err := contents.Peek(accountsChunkBytes)
+		chunk, err := contents.Peek(accountsChunkBytes)
 		if err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}
-		chunk := bytes.Clone(peeked)
-		var size, accountCount int
+		var size int
 		for recordSize := l.measureRecord(chunk); recordSize > 0; recordSize = l.measureRecord(chunk[size:]) {
 			address := chunk[size:][:protocol.AddressSize]
 			if err := l.checkOrder(previous, address); err != nil {
@@ -147,7 +173,6 @@ func (l *Ledger) splitRecords(contents *bufio.Reader, visit func(records []byte,
 			}
 			previous = address
 			size += recordSize
-			accountCount++
 		}
 		if size == 0 && len(chunk) > 0 {
 			return fmt.Errorf("the last account is truncated at %d bytes", len(chunk))
@@ -155,7 +180,8 @@ func (l *Ledger) splitRecords(contents *bufio.Reader, visit func(records []byte,
 		if size == 0 {
 			return nil
 		}
-		visit(chunk[:size], accountCount)
+		visit(chunk[:size])
+		previous = bytes.Clone(previous) // The next Peek overwrites chunk.
 		_, _ = contents.Discard(size)
 	}
 }
@@ -175,20 +201,42 @@ func (l *Ledger) measureRecord(chunk []byte) int {
 	return size
 }
 
-func (l *Ledger) visitRecords(records []byte, accountCount int, visit AccountVisitor) (collect func() error) {
-	reader := protocol.NewReader(records)
-	accounts := make([]Account, accountCount)
-	balances := make([]protocol.Amount, accountCount*len(l.Denoms))
-	for index := range accounts {
-		account := &accounts[index]
-		account.Address = reader.ReadAddress("address")
-		account.Balances = balances[index*len(l.Denoms):][:len(l.Denoms)]
-		for denomIndex := range account.Balances {
-			account.Balances[denomIndex] = reader.ReadAmount("balance")
+// convertAccounts appends the balance records of accounts, which has whole records of an accounts file, to records.
+func (l *Ledger) convertAccounts(accounts []byte, records balanceleaf.Bucket) (_ balanceleaf.Bucket, supplies []protocol.Amount, err error) {
+	supplies = make([]protocol.Amount, len(l.Denoms))
+	// Amounts of at most 64 bits, which are nearly all, are summed in shortSums while that does not overflow.
+	shortSums := make([]uint64, len(l.Denoms))
+	for len(accounts) > 0 {
+		size := protocol.AddressSize
+		for denomIndex := range shortSums {
+			encoded := accounts[size:][:1+int(accounts[size])]
+			size += len(encoded)
+			if value, isShort := decodeShortAmount(encoded); isShort {
+				if sum, carry := bits.Add64(shortSums[denomIndex], value, 0); carry == 0 {
+					shortSums[denomIndex] = sum
+					continue
+				}
+			}
+			reader := protocol.NewReader(encoded)
+			amount := reader.ReadAmount("balance")
+			if err := cmp.Or(reader.Err(), addBalance(l.Denoms[denomIndex].Name, &supplies[denomIndex], amount)); err != nil {
+				return nil, nil, err
+			}
 		}
+		records = balanceleaf.AppendEncodedRecord(records, (*protocol.Address)(accounts), accounts[protocol.AddressSize:size])
+		accounts = accounts[size:]
 	}
-	if reader.Finish() != nil {
-		return reader.Finish
+	for denomIndex, sum := range shortSums {
+		err = cmp.Or(err, addBalance(l.Denoms[denomIndex].Name, &supplies[denomIndex], protocol.NewAmount(sum)))
 	}
-	return visit(accounts)
+	return records, supplies, err
+}
+
+// decodeShortAmount decodes the output of protocol.AppendAmount. isShort is false if it exceeds 64 bits or is not canonical.
+func decodeShortAmount(encoded []byte) (value uint64, isShort bool) {
+	bigEndian := encoded[1:]
+	for _, digit := range bigEndian {
+		value = value<<8 | uint64(digit)
+	}
+	return value, len(bigEndian) == 0 || (len(bigEndian) <= 8 && bigEndian[0] != 0)
 }

@@ -1,9 +1,7 @@
 package ledger
 
 import (
-	"cmp"
 	"fmt"
-	"slices"
 
 	"github.com/proofrelay/proofrelay/internal/genesis"
 	"github.com/proofrelay/proofrelay/internal/ledger/bank"
@@ -26,25 +24,19 @@ type State struct {
 	blockHash protocol.Hash
 }
 
-// NewGenesisState returns the state at height 0. scanAccounts, such as genesis.Ledger.ScanAccounts,
-// supplies the accounts.
-func NewGenesisState(parameters *Parameters, scanAccounts func(genesis.AccountVisitor) error) (*State, error) {
+// NewGenesisState returns the state at height 0.
+func NewGenesisState(parameters *Parameters, scanAccounts genesis.AccountScanner) (*State, error) {
 	state := &State{metadata: newGenesisMetadata(parameters)}
 	builder := bank.NewBuilder(len(parameters.Denoms))
-	err := scanAccounts(func(accounts []genesis.Account) func() error {
-		records, supplies, err := encodeGenesisAccounts(parameters.view.Host.Denoms, accounts)
-		return func() error {
-			if err != nil {
-				return err
-			}
-			return cmp.Or(state.addNativeSupplies(supplies), builder.AddRecords(records))
-		}
-	})
+	supplies, err := scanAccounts(builder.AddRecords)
 	if err == nil {
 		state.balances, err = builder.Build()
 	}
 	if err != nil {
 		return nil, fmt.Errorf("genesis accounts: %w", err)
+	}
+	for index, supply := range supplies {
+		state.denomStates[index].nativeSupply = supply
 	}
 	initial := execution{metadata: state.metadata, channels: channel.NewGenesisEditor()}
 	if !state.isVersion1() {
@@ -79,32 +71,6 @@ func newGenesisMetadata(parameters *Parameters) metadata {
 		client:      client,
 		denomStates: denomStates,
 	}
-}
-
-// encodeGenesisAccounts returns the balance records of accounts, and their sum per denom.
-func encodeGenesisAccounts(denoms []genesis.Denom, accounts []genesis.Account) (records []byte, supplies []protocol.Amount, err error) {
-	supplies = make([]protocol.Amount, len(denoms))
-	for index := range accounts {
-		account := &accounts[index]
-		if err := genesis.AddBalances(denoms, supplies, account.Balances); err != nil {
-			return nil, nil, err
-		}
-		if records = bank.AppendAccount(records, &account.Address, account.Balances); index == 0 {
-			records = slices.Grow(records, len(records)*len(accounts))
-		}
-	}
-	return records, supplies, nil
-}
-
-func (s *State) addNativeSupplies(added []protocol.Amount) error {
-	for index, amount := range added {
-		var ok bool
-		supply := &s.denomStates[index].nativeSupply
-		if *supply, ok = supply.Add(amount); !ok {
-			return fmt.Errorf("total supply of denom %q overflows 256 bits", s.parameters.Denoms[index].Name)
-		}
-	}
-	return nil
 }
 
 // computeHostDigest commits to everything outside the balance trie and the channel state.

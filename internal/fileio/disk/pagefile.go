@@ -8,6 +8,8 @@ import (
 	"hash/crc32"
 	"io"
 	"path"
+	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -126,6 +128,9 @@ func (f *PageFile) verifyFooter() error {
 // Size returns the payload size in bytes.
 func (f *PageFile) Size() int64 { return f.payloadSize }
 
+// readBuffers keeps the load of a large checkpoint from allocating its size a second time.
+var readBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 // ReadAt implements io.ReaderAt over the payload, and verifies every page that it reads.
 func (f *PageFile) ReadAt(output []byte, offset int64) (int, error) {
 	if offset < 0 || offset >= f.payloadSize {
@@ -134,7 +139,11 @@ func (f *PageFile) ReadAt(output []byte, offset int64) (int, error) {
 	end := min(offset+int64(len(output)), f.payloadSize)
 	firstPage := offset / PagePayloadSize
 	endPage := (end + PagePayloadSize - 1) / PagePayloadSize
-	pages := make([]byte, min(endPage*pageSize, f.pagesSize)-firstPage*pageSize)
+	size := int(min(endPage*pageSize, f.pagesSize) - firstPage*pageSize)
+	buffer := readBuffers.Get().(*[]byte)
+	defer readBuffers.Put(buffer)
+	*buffer = slices.Grow((*buffer)[:0], size)
+	pages := (*buffer)[:size]
 	if _, err := f.file.ReadAt(pages, firstPage*pageSize); errors.Is(err, io.EOF) {
 		return 0, fmt.Errorf("%w: %s was truncated after it was opened", ErrCorrupt, f.name)
 	} else if err != nil {

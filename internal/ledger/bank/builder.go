@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"sort"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -89,7 +90,8 @@ func (b *Builder) finishShard() {
 		if err := records.Validate(); err != nil {
 			return err
 		}
-		b.subtrees[shardIndex] = buildHashedSubtree(records, accountCount, shardDepth)
+		b.subtrees[shardIndex] = buildSubtree(records, accountCount, shardDepth)
+		hashNewNodes(&b.subtrees[shardIndex], shardDepth)
 		shareSubtrees(&b.subtrees[shardIndex], findShard(b.base, shardIndex))
 		return nil
 	})
@@ -151,39 +153,36 @@ func buildSubtree(records balanceleaf.Bucket, accountCount, depth int) node {
 	if accountCount <= balanceleaf.MaxAccounts {
 		return newLeaf(slices.Clone(records), accountCount)
 	}
-	leftSize := 0
-	leftCount := 0
-	for record := range records.Records() {
-		if balanceleaf.SelectSide(record.Address(), depth) == 1 {
-			break
-		}
-		leftSize += len(record)
-		leftCount++
+	offsets := make([]int, accountCount+1)
+	for index := range accountCount {
+		offsets[index+1] = offsets[index] + records[offsets[index]:].GetFirstRecordSize()
 	}
-	if depth >= directoryDepth && (leftCount == 0 || leftCount == accountCount) {
-		var last balanceleaf.Record
-		for record := range records.Records() {
-			last = record
-		}
-		return buildSubtree(records, accountCount, countCommonBits(balanceleaf.Record(records).Address(), last.Address()))
-	}
-	if accountCount < minAccountsPerBuildWorker {
-		return joinSubtrees(
-			buildSubtree(records[:leftSize], leftCount, depth+1),
-			buildSubtree(records[leftSize:], accountCount-leftCount, depth+1),
-			depth,
-		)
-	}
-	var left node
-	var worker sync.WaitGroup
-	worker.Go(func() { left = buildHashedSubtree(records[:leftSize], leftCount, depth+1) })
-	right := buildHashedSubtree(records[leftSize:], accountCount-leftCount, depth+1)
-	worker.Wait()
-	return joinSubtrees(left, right, depth)
+	return buildRange(records, offsets, depth)
 }
 
-func buildHashedSubtree(records balanceleaf.Bucket, accountCount, depth int) node {
-	subtree := buildSubtree(records, accountCount, depth)
-	hashNewNodes(&subtree, depth)
-	return subtree
+// buildRange is buildSubtree for a part of records. offsets has the start of each of its records, and then its end.
+func buildRange(records balanceleaf.Bucket, offsets []int, depth int) node {
+	accountCount := len(offsets) - 1
+	if accountCount <= balanceleaf.MaxAccounts {
+		return newLeaf(slices.Clone(records[offsets[0]:offsets[accountCount]]), accountCount)
+	}
+	getAddress := func(index int) *protocol.Address { return balanceleaf.Record(records[offsets[index]:]).Address() }
+	leftCount := sort.Search(accountCount, func(index int) bool { return balanceleaf.SelectSide(getAddress(index), depth) == 1 })
+	if depth >= directoryDepth && (leftCount == 0 || leftCount == accountCount) {
+		return buildRange(records, offsets, countCommonBits(getAddress(0), getAddress(accountCount-1)))
+	}
+	leftOffsets, rightOffsets := offsets[:leftCount+1], offsets[leftCount:]
+	if accountCount < minAccountsPerBuildWorker {
+		return joinSubtrees(buildRange(records, leftOffsets, depth+1), buildRange(records, rightOffsets, depth+1), depth)
+	}
+	var children [2]node
+	buildChild := func(side int, offsets []int) {
+		children[side] = buildRange(records, offsets, depth+1)
+		hashNewNodes(&children[side], depth+1)
+	}
+	var worker sync.WaitGroup
+	worker.Go(func() { buildChild(0, leftOffsets) })
+	buildChild(1, rightOffsets)
+	worker.Wait()
+	return joinSubtrees(children[0], children[1], depth)
 }

@@ -14,9 +14,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/internal/balanceleaf"
 	"github.com/proofrelay/proofrelay/internal/fileio/tomlfile"
 	"github.com/proofrelay/proofrelay/internal/genesis"
 	"github.com/proofrelay/proofrelay/internal/ledger"
+	"github.com/proofrelay/proofrelay/internal/ledger/bank"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -122,12 +124,13 @@ func (l *Ledger) loadGenesis(pairGenesis *genesis.Genesis, addresses []protocol.
 	require.NoError(l.t, err)
 	l.Parameters = ledger.NewParameters(view)
 	balances := slices.Repeat([]protocol.Amount{protocol.NewAmount(InitialBalance)}, len(view.Host.Denoms))
-	state, err := ledger.NewGenesisState(l.Parameters, func(visit genesis.AccountVisitor) error {
-		accounts := make([]genesis.Account, len(addresses))
-		for index, address := range addresses {
-			accounts[index] = genesis.Account{Address: address, Balances: balances}
-		}
-		return visit(accounts)()
+	supplies := slices.Repeat([]protocol.Amount{protocol.NewAmount(InitialBalance * uint64(len(addresses)))}, len(balances))
+	var records []byte
+	for index := range addresses {
+		records = bank.AppendAccount(records, &addresses[index], balances)
+	}
+	state, err := ledger.NewGenesisState(l.Parameters, func(visit func(balanceleaf.Bucket) error) ([]protocol.Amount, error) {
+		return supplies, visit(records)
 	})
 	require.NoError(l.t, err)
 	l.blocks = []*FinalizedBlock{{Result: &ledger.Result{State: state}}}
