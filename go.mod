@@ -43,6 +43,7 @@ require (
 	github.com/miekg/pkcs11 v1.1.2
 	github.com/rs/cors v1.12.0
 	github.com/schollz/progressbar/v3 v3.19.1
+	github.com/standard-webhooks/standard-webhooks/libraries v1.3.0
 	modernc.org/sqlite v1.63.0
 )
 

@@ -1,0 +1,54 @@
+package sweeps
+
+import (
+	"context"
+
+	"github.com/proofrelay/proofrelay/internal/poll"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// SweepExcess moves the hot wallet's excess to the cold address after each Interval, until an error occurs.
+func (s *Sweeper) SweepExcess(ctx context.Context) error {
+	interval := max(s.Interval, s.getBlocksDuration(confirmationBlocks))
+	return poll.RepeatStep(ctx, interval, func() (bool, error) {
+		signed, err := s.signExcess(ctx)
+		if err != nil {
+			return false, err
+		}
+		return false, s.submitSweeps(ctx, signed)
+	})
+}
+
+// signExcess signs at most one sweep, of a random denom among those with an excess. A second one with the next number
+// could follow another replica's sweep of the same denom.
+func (s *Sweeper) signExcess(ctx context.Context) ([]protocol.SignedTransaction, error) {
+	// The client never returns a state below a height that it has verified, so the balances are not older than the sequence.
+	sequence, err := s.Ledger.GetAccountSequence(ctx, s.HotAddress)
+	if err != nil {
+		return nil, err
+	}
+	// A withdrawal that executes between these two reads is subtracted twice, which only leaves more in the hot wallet.
+	unpaid, err := s.SumUnpaid(ctx, s.Ledger.ID())
+	if err != nil {
+		return nil, err
+	}
+	balances, err := s.Ledger.GetBalances(ctx, s.HotAddress)
+	if err != nil {
+		return nil, err
+	}
+	prices, err := s.getPrices(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for denom, maxAmount := range s.MaxHotAmounts {
+		retained, isInRange := maxAmount.Add(unpaid[denom])
+		excess, hasExcess := balances.GetAmount(denom).Sub(retained)
+		request, ok := s.buildRequest(protocol.Coin{Denom: denom, Amount: excess}, prices[denom], s.ColdAddress)
+		if isInRange && hasExcess && ok {
+			request.Sequence = &sequence
+			transaction, err := s.Ledger.SignSendWith(ctx, s.HotSigner, request)
+			return []protocol.SignedTransaction{transaction}, err
+		}
+	}
+	return nil, nil
+}

@@ -1,0 +1,101 @@
+package webhooks
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/internal/custody/custodytest"
+	"github.com/proofrelay/proofrelay/internal/custody/database"
+	"github.com/proofrelay/proofrelay/internal/custody/events"
+)
+
+var testSecrets = []string{secretPrefix + strings.Repeat("A", minSecretLength), secretPrefix + strings.Repeat("B", minSecretLength)}
+
+func TestEachEventIsSignedAndRetriedUntilItIsAccepted(t *testing.T) {
+	custodytest.RunOnEachDatabase(t, func(t *testing.T, location string) {
+		const eventCount, refusedID = 600, "refused"
+		db := custodytest.OpenDatabase(t, location, events.Schema)
+		var batch database.Batch
+		events.Append(&batch, events.Event{ID: refusedID, Type: "test"})
+		for index := range eventCount {
+			events.Append(&batch, events.Event{ID: fmt.Sprint("withdrawal/ü.", index), Type: "test", Data: index})
+		}
+		require.NoError(t, db.Write(t.Context(), &batch))
+
+		var mutex sync.Mutex
+		messageIDs, isAccepted := make(map[string]string), make(map[string]bool)
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			body, err := io.ReadAll(request.Body)
+			if err != nil || !assert.Equal(t, "/hook", request.URL.Path, "a redirect was followed") {
+				return
+			}
+			for _, secret := range testSecrets {
+				verifier, err := standardwebhooks.NewWebhook(secret)
+				assert.NoError(t, err)
+				assert.NoError(t, verifier.Verify(body, request.Header))
+			}
+			var event events.Event
+			assert.NoError(t, json.Unmarshal(body, &event))
+			messageID := request.Header.Get(standardwebhooks.HeaderWebhookID)
+			mutex.Lock()
+			defer mutex.Unlock()
+			earlierID, isRepeated := messageIDs[event.ID]
+			switch messageIDs[event.ID] = messageID; {
+			case event.ID == refusedID:
+				writer.WriteHeader(http.StatusBadRequest)
+			case isRepeated:
+				assert.Equal(t, earlierID, messageID)
+				isAccepted[messageID] = true
+			case strings.HasSuffix(event.ID, "0"):
+				http.Redirect(writer, request, "/other", http.StatusTemporaryRedirect)
+			case strings.HasSuffix(event.ID, "1"):
+				panic(http.ErrAbortHandler)
+			default:
+				isAccepted[messageID] = true
+			}
+		}))
+		defer server.Close()
+
+		ctx, cancel := context.WithCancel(t.Context())
+		var replicas sync.WaitGroup
+		defer replicas.Wait()
+		defer cancel()
+		for range 2 {
+			sender, err := NewSender(db, server.URL+"/hook", testSecrets, slog.New(slog.DiscardHandler))
+			require.NoError(t, err)
+			replicas.Go(func() { assert.ErrorIs(t, sender.SendEvents(ctx), context.Canceled) })
+		}
+		require.EventuallyWithT(t, func(t *assert.CollectT) {
+			var taskCount int
+			assert.NoError(t, db.Query(ctx, database.ScanInto(&taskCount), `SELECT COUNT(*) FROM event_tasks`))
+			assert.Equal(t, 1, taskCount)
+			mutex.Lock()
+			defer mutex.Unlock()
+			assert.Len(t, isAccepted, eventCount)
+		}, time.Minute, 50*time.Millisecond)
+	})
+}
+
+func TestInvalidSettingsAreRefusedAndNotQuoted(t *testing.T) {
+	for _, settings := range [][]string{
+		{"ftp://secret@localhost", testSecrets[0]}, {"secret", testSecrets[0]}, {"http://localhost"},
+		{"http://localhost", secretPrefix + "c2VjcmV0"}, {"http://localhost", strings.Repeat("A", 64)}, {"http://localhost", testSecrets[0] + "!"},
+	} {
+		_, err := NewSender(nil, settings[0], settings[1:], nil)
+		require.Error(t, err, settings)
+		require.NotRegexp(t, `AAAA|c2Vj|secret@`, err.Error())
+	}
+}
