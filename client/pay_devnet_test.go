@@ -2,7 +2,10 @@ package client_test
 
 import (
 	"context"
+	"crypto"
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -32,6 +35,20 @@ func (w *testWallet) requireReceived(t *testing.T, expected uint64) {
 	balances, err := w.source.Counterparty().GetBalances(w.ctx, w.receiver)
 	require.NoError(t, err)
 	require.Equal(t, protocol.NewAmount(expected), balances.GetAmount("kestrel/uusd"))
+}
+
+// singleUseSigner is unavailable after its first signature.
+type singleUseSigner struct {
+	crypto.Signer
+	isUsed bool
+}
+
+func (s *singleUseSigner) Sign(random io.Reader, message []byte, options crypto.SignerOpts) ([]byte, error) {
+	if s.isUsed {
+		return nil, protocol.ErrSignerUnavailable
+	}
+	s.isUsed = true
+	return s.Signer.Sign(random, message, options)
 }
 
 func TestPaymentsOnDevnet(t *testing.T) {
@@ -113,6 +130,23 @@ func TestPaymentsOnDevnet(t *testing.T) {
 		verified, err := proof.Verify(n.config)
 		require.NoError(t, err)
 		require.Equal(t, client.StateCancelled, verified.Status.State)
+	})
+
+	runParallel("payments in flight finish while the signer is unavailable", func(t *testing.T, w *testWallet) {
+		loop := w.source.NewPaymentLoop(&singleUseSigner{Signer: signer})
+		requests := []client.TransferRequest{w.newPaymentRequest(t.Name() + "/signed"), w.newPaymentRequest(t.Name() + "/unsigned")}
+		_, err := loop.RunRound(w.ctx, requests[:1], client.StateAcknowledged)
+		require.NoError(t, err)
+		for isDone := false; !isDone; {
+			results, err := loop.RunRound(w.ctx, requests, client.StateAcknowledged)
+			if !errors.Is(err, client.ErrUnavailable) {
+				require.ErrorIs(t, err, protocol.ErrSignerUnavailable)
+			}
+			require.NoError(t, w.ctx.Err())
+			require.False(t, results[1].IsDone)
+			isDone = results[0].IsDone
+		}
+		w.requireReceived(t, 7)
 	})
 
 	runParallel("an unfunded payment fails and leaves its ID unused", func(t *testing.T, w *testWallet) {

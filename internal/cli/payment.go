@@ -23,6 +23,8 @@ type paymentArguments struct {
 	ledgerID string
 	// fee is empty for the default.
 	fee string
+	// acceptsWholeBalance permits the amount "all". isWholeBalance means that it was given, and request.Amount is not set.
+	acceptsWholeBalance, isWholeBalance bool
 }
 
 // paymentFlags holds the flags that transfer and send share.
@@ -109,6 +111,8 @@ func (a *application) newPaymentCommand(summary string, options *paymentFlags) *
 		return a.runPayment(command.Context(), options)
 	})
 	command.Use += " --key FILE"
+	command.Long += "\nThe AMOUNT all is the balance less the fee."
+	options.acceptsWholeBalance = true
 	options.key.addFlags(command)
 	options.wait.addFlags(command)
 	addValidityFlag(command, &options.request.Validity)
@@ -133,7 +137,11 @@ func (f *paymentArguments) parseArguments(arguments []string) error {
 	var amountErr, feeErr error
 	f.request.Receiver = arguments[0]
 	f.request.Denom = normalizeName(arguments[2])
-	f.request.Amount, amountErr = parseAmount("amount", arguments[1])
+	if f.isWholeBalance = normalizeName(arguments[1]) == wholeBalanceAmount; !f.isWholeBalance {
+		f.request.Amount, amountErr = parseAmount("amount", arguments[1])
+	} else if !f.acceptsWholeBalance {
+		amountErr = newUsageError("AMOUNT is all, but this command reads no balance; pass a number")
+	}
 	if f.fee != "" {
 		f.request.Fee, feeErr = parseAmount("fee", f.fee)
 	}
@@ -171,7 +179,12 @@ func (a *application) runPayment(ctx context.Context, options *paymentFlags) err
 		return err
 	}
 	if request.ID != "" && options.signOnlyPath == "" {
-		return a.payOnce(ctx, ledger, signer, request, options.wait)
+		return a.payOnce(ctx, ledger, signer, request, options)
+	}
+	if options.isWholeBalance {
+		if request, err = a.resolveWholeBalance(ctx, ledger, getPublicKey(signer).Address(), request); err != nil {
+			return err
+		}
 	}
 	signed, err := signPayment(ctx, ledger, signer, request)
 	if err != nil {

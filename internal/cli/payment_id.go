@@ -96,15 +96,24 @@ func (a *application) printPayment(ctx context.Context, result paymentResult, wa
 
 // payOnce makes the payment request.ID, or reports the transaction that has used that ID.
 func (a *application) payOnce(
-	ctx context.Context, ledger *client.Ledger, signer crypto.Signer, request client.TransferRequest, wait waitFlags,
+	ctx context.Context, ledger *client.Ledger, signer crypto.Signer, request client.TransferRequest, flags *paymentFlags,
 ) error {
+	wait, sender := flags.wait, getPublicKey(signer).Address()
 	result := newUnknownResult(ledger, request.ID, nil)
 	a.payment.markSubmitted()
 	err := wait.runWithTimeout(ctx, func(ctx context.Context) (err error) {
 		// Only the inclusion shows which transaction has the ID.
 		options := a.newWaitOptions(ledger, cmp.Or(wait.until, client.StateSaved))
 		for {
-			if request.ID, err = selectSpelling(ctx, ledger, getPublicKey(signer).Address(), request); err == nil {
+			resolved, err := request, error(nil)
+			if flags.isWholeBalance {
+				resolved, err = a.resolveWholeBalance(ctx, ledger, sender, request)
+			}
+			if err == nil {
+				resolved.ID, err = selectSpelling(ctx, ledger, sender, resolved)
+			}
+			if err == nil {
+				request = resolved
 				break
 			}
 			if ctx.Err() == nil || result.status.Cause == nil {
@@ -121,6 +130,12 @@ func (a *application) payOnce(
 		result.identifier = request.ID
 		a.printFeeNotice(ctx, ledger, request.Fee, request.MaxFeeMultiple)
 		result.status, err = ledger.Pay(ctx, signer, request, options)
+		if flags.isWholeBalance && errors.Is(err, client.ErrPaymentConflict) {
+			// An earlier run's transaction, for another balance, was still pending during the lookup.
+			if request = adoptAmount(request, result.status); ledger.MatchPayment(result.status, request) {
+				result.status, err = ledger.Pay(ctx, signer, request, options)
+			}
+		}
 		return err
 	})
 	if err == nil {

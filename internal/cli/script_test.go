@@ -23,7 +23,7 @@ const (
 )
 
 func TestMain(m *testing.M) {
-	testscript.Main(m, map[string]func(){"proofrelay": func() { os.Exit(Run(os.Args[1:])) }})
+	testscript.Main(m, map[string]func(){"proofrelay": func() { os.Exit(Run(os.Args[1:])) }, "test-signer": runTestSigner})
 }
 
 // TestScripts runs each file of testdata against the real command, and real validator processes.
