@@ -202,7 +202,17 @@ func (l *Ledger) readMissingPage(ctx context.Context, query pageQuery, apiErr er
 		return nil, fmt.Errorf("%w: no endpoint or archive of ledger %s serves height %d; list one that has it under `archives` in the network file: %.600q",
 			ErrArchiveUnavailable, l.ID(), query.firstHeight, err.Error())
 	}
+	if isUntrusted(apiErr) && l.isConvertingFrom(ctx, query.firstHeight) {
+		return nil, fmt.Errorf("%w: a node of ledger %s is still converting the blocks that verify height %d", ErrArchiveUnavailable, l.ID(), query.firstHeight)
+	}
 	return nil, l.checkPruning(ctx, query.firstHeight, apiErr)
+}
+
+// isConvertingFrom reports whether an archive has yet to add blocks from height on, whose parent hashes may lead to height.
+func (l *Ledger) isConvertingFrom(ctx context.Context, height uint64) bool {
+	return slices.ContainsFunc(l.history.getReader().ReadManifests(ctx), func(manifest *layout.Manifest) bool {
+		return len(manifest.Converting) > 0 && manifest.Converting[len(manifest.Converting)-1].Last >= height
+	})
 }
 
 // checkPruning returns err, unless that is an ErrHistoryPruned for blocks from height on which an archive may have.
@@ -235,7 +245,7 @@ func (l *Ledger) listMirroredRanges(ctx context.Context, reason string) (mirrore
 		if err != nil {
 			return nil, cmp.Or(ctx.Err(), newArchiveError(mirror, reason))
 		}
-		mirrored = append(mirrored, manifest.Blocks)
+		mirrored = append(mirrored, layout.Heights(eventlog.Ranges(manifest.Blocks).Merge(eventlog.Ranges(manifest.Converting))))
 	}
 	return mirrored, nil
 }

@@ -38,6 +38,6 @@ The old copy made 132,000 transfers/s on four busy cores with 600,000 transfers,
 - The copy compresses each block again. Installing a verified segment as it is would save that.
 - A new gateway takes only complete copies of a lost block's batch. A copy that a gateway of 0.3.0 made after a partial settlement explains refunds only on that gateway.
 - A statement without a start begins after the newest missing block, and names that height. It does not fail while older blocks are pending, because the released API documents that default.
-- A migrated gateway with a retention drops the single blocks that pins had kept, so it no longer knows a transfer that was in flight for longer than its retention.
+- A gateway with a retention keeps a single old block for good if it never sees one of that block's settlements. Asking the ledger's state would end that, but brings back the pins. At first it deleted all such blocks, and also never indexed them, because indexing stopped at the newest expired block.
 - The synthetic ledgers of the tests have no accumulator, so copying by it is tested only on devnets.
 - The outline of a block is computed from its bodies. The validator's execution already has those hashes.

@@ -29,6 +29,8 @@ type CheckReport struct {
 	// OldGaps are the heights before the accumulator that the copy does not claim to have. Earlier releases pruned history,
 	// so no copy of them may exist.
 	OldGaps eventlog.Ranges
+	// UnprovenBatchNames are the well-formed copied batches that no settlement in Heights proves.
+	UnprovenBatchNames []string
 	// Faults has one entry for each missing or damaged file.
 	Faults []*FileError
 
@@ -43,6 +45,15 @@ func (r *CheckReport) addFault(fault *FileError) {
 		r.faultyNames[fault.Name] = true
 		r.Faults = append(r.Faults, fault)
 	}
+}
+
+// recordFault adds the fault that err blames, and returns any other error.
+func (r *CheckReport) recordFault(err error) error {
+	if fault := FindFault(err); fault != nil {
+		r.addFault(fault)
+		return nil
+	}
+	return err
 }
 
 // Run returns an error only if it cannot tell what is wrong with a file, as when Subject does not answer.
@@ -82,11 +93,18 @@ func (c Check) Run(ctx context.Context) (*CheckReport, error) {
 			c.ReportProgress(doneCount, expected.Count()+commits.Count())
 		}
 	}
-	blockQuery := query{anchor: c.Anchor, series: layout.Blocks, kinds: protocol.ListEventKinds()}
-	if report.BlockCount, err = reader.checkSeries(ctx, blockQuery, expected, report, advance); err != nil {
+	batches := &copiedBatchCheck{source: &timedSource{source: c.Subject, timeout: longTimeout}}
+	if err := report.recordFault(batches.readList(ctx, manifest.CopiedBatchCount)); err != nil {
 		return nil, err
 	}
-	if _, err = reader.checkSeries(ctx, query{anchor: c.Anchor, series: layout.Commits}, commits, report, advance); err != nil {
+	blockQuery := query{anchor: c.Anchor, series: layout.Blocks, kinds: protocol.ListEventKinds()}
+	if report.BlockCount, err = reader.checkSeries(ctx, blockQuery, expected, report, advance, batches.recordSettlements); err != nil {
+		return nil, err
+	}
+	if err := batches.checkFiles(ctx, report); err != nil {
+		return nil, err
+	}
+	if _, err = reader.checkSeries(ctx, query{anchor: c.Anchor, series: layout.Commits}, commits, report, advance, func(*Block) {}); err != nil {
 		return nil, err
 	}
 	if err := reader.checkHashes(ctx, c.Subject, c.Anchor, report); err != nil {
@@ -149,10 +167,13 @@ func FindFault(err error) *FileError {
 }
 
 // checkSeries scans ranges. After a fault it continues with the next segment.
-func (r *Reader) checkSeries(ctx context.Context, query query, ranges eventlog.Ranges, report *CheckReport, advance func(uint64)) (blockCount uint64, err error) {
+func (r *Reader) checkSeries(
+	ctx context.Context, query query, ranges eventlog.Ranges, report *CheckReport, advance func(uint64), visit func(*Block),
+) (blockCount uint64, err error) {
 	for _, heights := range ranges {
 		for !heights.IsEmpty() {
-			err := r.scan(ctx, query, heights, func(*Block) error {
+			err := r.scan(ctx, query, heights, func(block *Block) error {
+				visit(block)
 				blockCount++
 				heights.First++
 				advance(1)
@@ -202,9 +223,7 @@ func (r *Reader) checkHashes(ctx context.Context, subject Source, anchor *Anchor
 			}
 			expected := group[start-groupStart : end-groupStart]
 			_, err := readGroup(ctx, source, name, offset, len(expected), protocol.ComputeMerkleRoot(expected))
-			if fault := FindFault(err); fault != nil {
-				report.addFault(fault)
-			} else if err != nil {
+			if err := report.recordFault(err); err != nil {
 				return err
 			}
 		}

@@ -129,3 +129,35 @@ func TestCheckNamesCommitsThatTheManifestOmits(t *testing.T) {
 	}
 	require.Equal(t, []string{layout.Commits.FormatSegmentName(testBlockCount, layout.SealedSuffix)}, listFaults(t, h.newCheck(unsigned)))
 }
+
+func TestCheckNamesMissingAndDamagedCopiedBatches(t *testing.T) {
+	h := buildHistory(archivetest.Options{ActivationHeight: 20, TransfersPerBlock: 2}, 30)
+	store := h.buildStore(t, eventlog.HeightRange{First: 2, Last: 30})
+	var batches []*protocol.BatchSent
+	var names []string
+	for _, block := range h.blocks[:5] {
+		event, err := protocol.DecodeEvent(protocol.EventBatchSent, block.Events[1].Body)
+		require.NoError(t, err)
+		sent := event.(*protocol.BatchSent)
+		require.NoError(t, store.PutCopiedBatch(sent))
+		batches, names = append(batches, sent), append(names, layout.FormatCopiedBatchName(sent.Batch.SourceHeight, sent.Batch.BatchID))
+	}
+	require.NoError(t, store.Sync())
+	report, err := h.newCheck(store).Run(t.Context())
+	require.NoError(t, err)
+	require.Empty(t, report.Faults)
+	require.Equal(t, names[:1], report.UnprovenBatchNames, "only the missing block settles the first batch")
+
+	changed := protocol.BatchSent{Batch: batches[3].Batch, Packets: batches[0].Packets}
+	forged := protocol.BatchSent{Batch: batches[4].Batch, Packets: batches[0].Packets}
+	forged.Batch.PacketsRoot, err = forged.Batch.ComputePacketsRoot(forged.Packets)
+	require.NoError(t, err)
+	var mirror archive.Source = store
+	for index, content := range [][]byte{
+		nil, readFile(t, store, names[1])[:50], readFile(t, store, names[0]), protocol.EncodeEvent(&changed).Body, protocol.EncodeEvent(&forged).Body,
+	} {
+		mirror = replaceFile(mirror, names[index], content)
+	}
+	require.Equal(t, names, listFaults(t, h.newCheck(mirror, store)))
+	require.Equal(t, []string{layout.CopiedBatchListName}, listFaults(t, h.newCheck(replaceFile(store, layout.CopiedBatchListName, nil))))
+}

@@ -248,31 +248,6 @@ func (r *Reader) readBlock(ctx context.Context, query query, segment *segmentRea
 	return block, segment.readBodies(ctx, height, head, selectedIndexes, block.Events)
 }
 
-// ReadCopiedBatch returns the packets of batch, whose block is in a gap from before protocol version 4, if an archive has
-// a complete copy of them. batch must come from a verified event.
-func (r *Reader) ReadCopiedBatch(ctx context.Context, batch protocol.BatchHeader) (sent *protocol.BatchSent, err error) {
-	name := layout.FormatCopiedBatchName(batch.SourceHeight, batch.BatchID)
-	err = r.sources.try(ctx, name, func(source *timedSource) error {
-		body, err := source.read(ctx, name, 0, maxRequestSize)
-		if err != nil {
-			return &FileError{Name: name, Err: err}
-		}
-		event, err := protocol.DecodeEvent(protocol.EventBatchSent, body)
-		if err != nil {
-			return err
-		}
-		sent = &protocol.BatchSent{Batch: batch, Packets: event.(*protocol.BatchSent).Packets}
-		if root, err := batch.ComputePacketsRoot(sent.Packets); err != nil || root != batch.PacketsRoot {
-			return fmt.Errorf("the packets do not match packets_root %s", batch.PacketsRoot)
-		}
-		return nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	return sent, nil
-}
-
 // ReadManifest returns what source claims about itself, after checking that it claims to hold the ledger identity.
 func ReadManifest(ctx context.Context, source Source, identity protocol.LedgerIdentity) (*layout.Manifest, error) {
 	manifest := new(layout.Manifest)

@@ -21,13 +21,14 @@ import (
 
 // archiveReport is the result of archive verify.
 type archiveReport struct {
-	Ledger       string         `json:"ledger"`
-	LedgerHeight uint64         `json:"ledger_height"`
-	FirstHeight  uint64         `json:"first_height"`
-	LastHeight   uint64         `json:"last_height"`
-	BlockCount   uint64         `json:"verified_blocks"`
-	OldGaps      layout.Heights `json:"gaps_before_version_4"`
-	Faults       []archiveFault `json:"faults"`
+	Ledger          string         `json:"ledger"`
+	LedgerHeight    uint64         `json:"ledger_height"`
+	FirstHeight     uint64         `json:"first_height"`
+	LastHeight      uint64         `json:"last_height"`
+	BlockCount      uint64         `json:"verified_blocks"`
+	OldGaps         layout.Heights `json:"gaps_before_version_4"`
+	UnprovenBatches []string       `json:"unproven_batches,omitempty"`
+	Faults          []archiveFault `json:"faults"`
 }
 
 type archiveFault struct {
@@ -45,6 +46,9 @@ func (r archiveReport) writeText(output io.Writer) {
 	}
 	if len(r.OldGaps) > 0 {
 		fmt.Fprintf(output, "The archive lacks heights %s, from before protocol version 4. They may be lost everywhere.\n", eventlog.Ranges(r.OldGaps))
+	}
+	if len(r.UnprovenBatches) > 0 {
+		fmt.Fprintf(output, "No settlement at those heights proves %d copied batches, which are well-formed. --json names them.\n", len(r.UnprovenBatches))
 	}
 }
 
@@ -136,7 +140,7 @@ func (a *application) verifyArchive(ctx context.Context, ledger *client.Ledger, 
 	}
 	report := archiveReport{
 		Ledger: ledger.ID(), LedgerHeight: anchor.Header.Height(), FirstHeight: result.Heights.First, LastHeight: result.Heights.Last,
-		BlockCount: result.BlockCount, OldGaps: layout.Heights(result.OldGaps), Faults: []archiveFault{},
+		BlockCount: result.BlockCount, OldGaps: layout.Heights(result.OldGaps), UnprovenBatches: result.UnprovenBatchNames, Faults: []archiveFault{},
 	}
 	for _, fault := range result.Faults {
 		report.Faults = append(report.Faults, archiveFault{File: fault.Name, Problem: fault.Describe()})

@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"math"
 	"net/http"
 	"net/http/httptest"
@@ -16,6 +18,7 @@ import (
 	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
@@ -257,6 +260,45 @@ func TestRefusedBlockDownloadsOfAValidatorKeepTheCopyIncomplete(t *testing.T) {
 	isRecovered.Store(true)
 	waitForBackfill(ctx, t, registry)
 	_, err = sdk.Ledgers()[0].GetEncodedBlocks(ctx, nil, 1, 1)
+	require.ErrorIs(t, err, client.ErrHistoryPruned)
+}
+
+func TestUnlistedRangeOfAValidatorIsNoGapForAClient(t *testing.T) {
+	t.Parallel()
+	ctx := newTestContext(t)
+	network := startFakeNetwork(t, smallBlocks, 300)
+	network.setHeights(290, 300)
+	network.faults[0].lastConvertingHeight.Store(10)
+	var isRecovered atomic.Bool
+	urls := network.file.Ledgers[0].Endpoints
+	urls[0] = startInterceptingProxy(t, urls[0], func(writer http.ResponseWriter, request *http.Request) (isAnswered bool) {
+		if request.URL.Path != proofrelayv1connect.LedgerServiceGetBlockEventsProcedure {
+			return false
+		}
+		var query proofrelayv1.GetBlockEventsRequest
+		body, _ := io.ReadAll(request.Body)
+		request.Body = io.NopCloser(bytes.NewReader(body))
+		if isAnswered = proto.Unmarshal(body, &query) == nil && query.GetFirstHeight() <= 10 && !isRecovered.Load(); isAnswered {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		}
+		return isAnswered
+	})
+	registry := prometheus.NewRegistry()
+	g := startGateway(t, Options{Network: network.file, Registry: registry})
+	g.waitForCoverage(ctx, t, (*proofrelayv1.LedgerCoverage).GetCurrent)
+	g.waitForPrunedHeight(ctx, t, 11)
+	kestrel := network.openGatewayClient(t, g).Ledgers()[0]
+
+	_, err := kestrel.GetEncodedBlocks(ctx, nil, 1, 1)
+	require.ErrorIs(t, err, client.ErrUnavailable, "the validator has heights 1 to 10")
+	require.NotErrorIs(t, err, client.ErrHistoryPruned)
+	require.Positive(t, waitForBackfillBlocks(ctx, t, registry))
+
+	isRecovered.Store(true)
+	waitForBackfill(ctx, t, registry)
+	_, err = kestrel.GetEncodedBlocks(ctx, nil, 1, 1)
+	require.NoError(t, err)
+	_, err = kestrel.GetEncodedBlocks(ctx, nil, 11, 1)
 	require.ErrorIs(t, err, client.ErrHistoryPruned)
 }
 

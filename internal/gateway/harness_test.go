@@ -135,6 +135,8 @@ type retainedHeights struct {
 
 type validatorFaults struct {
 	isPaused, corruptsEvents atomic.Bool
+	// lastConvertingHeight ends an additional range from height 1, which the validator has in the format of an earlier release.
+	lastConvertingHeight atomic.Uint64
 }
 
 func startFakeNetwork(t testing.TB, shape syntheticShape, lastHeight uint64) *fakeNetwork {
@@ -177,7 +179,7 @@ func (v *fakeValidator) WatchHeight() (uint64, <-chan struct{}) {
 }
 
 func (v *fakeValidator) GetSignedHeader(height uint64) ([]byte, error) {
-	if !v.network.retained.Load().Contains(height) {
+	if !v.network.retained.Load().Contains(height) && height > v.faults.lastConvertingHeight.Load() {
 		return nil, eventlog.ErrPruned
 	}
 	return v.ledger.getBlock(height).header, nil
@@ -250,7 +252,10 @@ func (v *fakeValidator) serveEmptyArchive(writer http.ResponseWriter, request *h
 		http.NotFound(writer, request)
 		return
 	}
-	serveManifest(writer, request, &layout.Manifest{FormatVersion: layout.FormatVersion, NetworkID: v.network.file.NetworkID, LedgerID: v.ledgerID})
+	serveManifest(writer, request, &layout.Manifest{
+		FormatVersion: layout.FormatVersion, NetworkID: v.network.file.NetworkID, LedgerID: v.ledgerID,
+		Converting: layout.Heights(eventlog.Ranges{}.Union(eventlog.HeightRange{First: 1, Last: v.faults.lastConvertingHeight.Load()})),
+	})
 }
 
 func serveManifest(writer http.ResponseWriter, request *http.Request, manifest *layout.Manifest) {

@@ -3,16 +3,20 @@ package gateway
 import (
 	"context"
 	"net/http"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/archive/archivestore"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/internal/relayer"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -94,5 +98,35 @@ func TestUnsettledTransfersKeepTheirStatesBeyondTheRetention(t *testing.T) {
 		assert.Equal(t, transfer.expected, rest.submitTransaction(http.StatusAccepted, transfer.signed)["state"])
 		stream := g.openStream(ctx, t, &proofrelayv1.WatchTransactionRequest{Id: transfer.signed.ID().String()})
 		requireNextState(t, stream, strings.ToUpper(transfer.expected))
+	}
+}
+
+func TestRetentionKeepsTheSingleOldBlockOfAnUnsettledTransfer(t *testing.T) {
+	t.Parallel()
+	ctx := newTestContext(t)
+	const savingHeight, lastHeight = 50, 600
+	network := startFakeNetwork(t, smallBlocks, lastHeight)
+	network.setHeights(lastHeight-20, lastHeight)
+	options := Options{Network: network.file, Directory: t.TempDir(), Retention: time.Millisecond}
+	// The export of an earlier release's database leaves such an archive, and no index.
+	identity := protocol.LedgerIdentity{NetworkID: network.file.NetworkID, LedgerID: "kestrel", GenesisVersion: network.file.GenesisVersion}
+	exported, err := archivestore.Open(vfs.Default, filepath.Join(options.Directory, "kestrel", "archive"), identity)
+	require.NoError(t, err)
+	for height := uint64(1); height < lastHeight; height++ {
+		if block := network.ledgers[0].getBlock(height); height == savingHeight || height >= 300 {
+			require.NoError(t, exported.AppendEncoded(height, block.header, block.events))
+		}
+	}
+	require.NoError(t, exported.Close())
+	transferIndex := uint64((savingHeight - 1) * smallBlocks.batchesPerBlock * smallBlocks.packetsPerBatch)
+
+	for range 2 {
+		g := startGateway(t, options)
+		g.waitForCoverage(ctx, t, (*proofrelayv1.LedgerCoverage).GetCurrent)
+		g.waitForPrunedHeight(ctx, t, 300)
+		require.Zero(t, g.requestHeader(ctx, savingHeight))
+		_, err = g.GetTransferProof(ctx, connect.NewRequest(&proofrelayv1.GetTransferProofRequest{Id: deriveTransferID(transferIndex).String()}))
+		require.ErrorContains(t, err, "the transfer was saved at height 50")
+		g.stop()
 	}
 }

@@ -1,10 +1,8 @@
 package archivestore
 
 import (
-	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 
 	"github.com/proofrelay/proofrelay/internal/archive"
 	"github.com/proofrelay/proofrelay/internal/archive/layout"
@@ -172,20 +170,4 @@ func (s *series) readEvents(height uint64) (events []protocol.EncodedEvent, err 
 		return nil, err
 	}
 	return events, nil
-}
-
-// GetCopiedBatch returns a batch of PutCopiedBatch, or ErrNotStored.
-func (s *Store) GetCopiedBatch(sourceHeight uint64, id protocol.BatchID) (*protocol.BatchSent, error) {
-	name := layout.FormatCopiedBatchName(sourceHeight, id)
-	body, err := s.files.readRange(name, 0, layout.MaxBodySize)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%s is %w", name, ErrNotStored)
-	} else if err != nil {
-		return nil, err
-	}
-	event, err := protocol.DecodeEvent(protocol.EventBatchSent, body)
-	if err != nil {
-		return nil, &archive.FileError{Name: s.files.resolvePath(name), Err: fmt.Errorf("%w: %s", ErrDamaged, err.Error())}
-	}
-	return event.(*protocol.BatchSent), nil
 }

@@ -53,10 +53,14 @@ type Store struct {
 	// firstHeight is the height of the accumulator's first leaf, or 0 while it is unknown.
 	firstHeight   atomic.Uint64
 	dropsSegments atomic.Bool
+	converting    atomic.Pointer[eventlog.Ranges]
 
 	// writeMutex serializes all changes, and guards the fields below.
 	writeMutex      sync.Mutex
 	writtenManifest []byte
+	// copiedBatchNames is sorted. The list on disk has listedBatchCount of them.
+	copiedBatchNames []string
+	listedBatchCount atomic.Int64
 
 	// intactSeal is the seal whose tree StoreSeal has checked or written since Open.
 	intactSeal atomic.Pointer[protocol.HistorySeal]
@@ -65,6 +69,7 @@ type Store struct {
 // Open opens or creates the archive of the ledger identity in directory.
 func Open(filesystem vfs.FS, directory string, identity protocol.LedgerIdentity) (*Store, error) {
 	s := &Store{files: newFileSet(filesystem, directory), identity: identity, heads: eventlog.NewBlockCache[*layout.Head]()}
+	s.DeclareConverting(nil)
 	if err := s.recoverFiles(); err != nil {
 		return nil, fmt.Errorf("open the archive in %s: %w", directory, err)
 	}
@@ -98,6 +103,9 @@ func (s *Store) recoverFiles() (err error) {
 		if errors.Is(err, errForeignRecord) || mismatchErr != nil && (err != nil || header.VerifyContent(s.identity) != nil) {
 			return fmt.Errorf("%w: %w", ErrOtherLedger, cmp.Or(mismatchErr, err))
 		}
+	}
+	if err := s.loadCopiedBatchNames(); err != nil {
+		return err
 	}
 	return s.Sync()
 }
@@ -242,13 +250,6 @@ func (s *Store) AppendHashed(height uint64, encodedHeader []byte, events []proto
 	return s.syncFiles() // The manifest in a copy of the directory then lists every sealed segment.
 }
 
-// PutCopiedBatch durably stores a batch from before protocol version 4 whose block is lost, for the settlements that name it.
-func (s *Store) PutCopiedBatch(sent *protocol.BatchSent) error {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	return s.files.replaceContent(layout.FormatCopiedBatchName(sent.Batch.SourceHeight, sent.Batch.BatchID), protocol.EncodeEvent(sent).Body)
-}
-
 // Sync makes everything that was appended durable, and visible to a copy of the directory.
 func (s *Store) Sync() error {
 	s.writeMutex.Lock()
@@ -263,6 +264,9 @@ func (s *Store) syncFiles() error {
 	if err := s.blocks.syncTables(); err != nil {
 		return err
 	}
+	if err := s.writeCopiedBatchList(); err != nil {
+		return err
+	}
 	if manifest := s.encodeManifest(); string(manifest) != string(s.writtenManifest) {
 		if err := s.files.replaceContent(layout.ManifestName, manifest); err != nil {
 			return err
@@ -273,10 +277,12 @@ func (s *Store) syncFiles() error {
 }
 
 func (s *Store) encodeManifest() []byte {
+	converting := *s.converting.Load()          // A height leaves it after it is stored, so it is read first.
 	encoded, _ := json.Marshal(layout.Manifest{ // Its fields cannot fail to encode.
 		FormatVersion: layout.FormatVersion, NetworkID: s.identity.NetworkID, LedgerID: s.identity.LedgerID,
 		AccumulatorFirstHeight: s.firstHeight.Load(), DropsSegments: s.dropsSegments.Load(),
 		Blocks: layout.Heights(s.blocks.getRanges()), Commits: layout.Heights(s.commits.getRanges()),
+		CopiedBatchCount: int(s.listedBatchCount.Load()), Converting: layout.Heights(converting),
 	})
 	return append(encoded, '\n')
 }
@@ -285,17 +291,33 @@ func (s *Store) encodeManifest() []byte {
 // The file says so after the next Sync.
 func (s *Store) DeclareRetention() { s.dropsSegments.Store(true) }
 
-// DropBelow deletes the segments that end below height. It keeps their block hashes, which later blocks' paths need.
+// DeclareConverting sets Manifest.Converting, so that no reader takes those heights for a gap.
+func (s *Store) DeclareConverting(heights eventlog.Ranges) { s.converting.Store(&heights) }
+
+// DropBelow deletes the segments that end below height.
 func (s *Store) DropBelow(height uint64) error {
+	return s.DropSegments(eventlog.HeightRange{First: 1, Last: max(height, 1) - 1})
+}
+
+// DropSegments deletes each segment that lies within one of ranges. It keeps their block hashes, which later blocks' paths need.
+func (s *Store) DropSegments(ranges ...eventlog.HeightRange) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	dropped := eventlog.HeightRange{First: 1, Last: layout.GetSegmentHeights(max(height, 1)).First - 1}
-	if len(s.blocks.getRanges().Merge(s.commits.getRanges()).Intersect(dropped)) == 0 {
-		return nil
+	for _, heights := range ranges {
+		dropped := eventlog.HeightRange{
+			First: layout.GetSegmentHeights(heights.First + layout.SegmentBlocks - 1).First,
+			Last:  layout.GetSegmentHeights(heights.Last+1).First - 1,
+		}
+		if dropped.IsEmpty() || len(s.blocks.getRanges().Merge(s.commits.getRanges()).Intersect(dropped)) == 0 {
+			continue
+		}
+		// The first sync closes the files.
+		err := cmp.Or(s.syncFiles(), s.blocks.dropSegments(dropped), s.commits.dropSegments(dropped), s.syncFiles())
+		if s.heads.Clear(); err != nil {
+			return err
+		}
 	}
-	defer s.heads.Clear()
-	// The first sync closes the files.
-	return cmp.Or(s.syncFiles(), s.blocks.dropSegments(dropped), s.commits.dropSegments(dropped), s.syncFiles())
+	return nil
 }
 
 // Close syncs the store and closes its files. No other method may change it during or after the call.

@@ -26,6 +26,10 @@ type Manifest struct {
 	DropsSegments bool    `json:"drops_segments"`
 	Blocks        Heights `json:"blocks"`
 	Commits       Heights `json:"commits"`
+	// CopiedBatchCount is the number of names in CopiedBatchListName.
+	CopiedBatchCount int `json:"copied_batch_count,omitempty"`
+	// Converting may hold blocks that the node has in the format of an earlier release, and has yet to add to Blocks.
+	Converting Heights `json:"converting,omitempty"`
 }
 
 // SealIndex describes the tree of a protocol.HistorySeal.

@@ -80,12 +80,20 @@ func (s Series) FormatSegmentName(height uint64, suffix string) string {
 	return fmt.Sprintf("%s/%06d/%012d%s", s, first/directoryHeights, first, suffix)
 }
 
+// CopiedBatchDirectory has the files of FormatCopiedBatchName, and CopiedBatchListName has their names, one on each line.
+const (
+	CopiedBatchDirectory = "batches"
+	CopiedBatchListName  = CopiedBatchDirectory + "/list.txt"
+	// MaxCopiedBatchListSize allows two million names.
+	MaxCopiedBatchListSize = 64 << 20
+)
+
 // FormatCopiedBatchName returns the file that holds the body of a BatchSent event whose block is missing.
 func FormatCopiedBatchName(sourceHeight uint64, id protocol.BatchID) string {
 	return fmt.Sprintf("batches/%012d-%d-%d.batch", sourceHeight, id.StreamID, id.BatchIndex)
 }
 
-var namePattern = regexp.MustCompile(`^(archive\.json|(segments|commits)/\d+/\d+\.(segment|partial)|batches/[\d-]+\.batch|` +
+var namePattern = regexp.MustCompile(`^(archive\.json|(segments|commits)/\d+/\d+\.(segment|partial)|batches/([\d-]+\.batch|list\.txt)|` +
 	`(accumulator|seals/[0-9a-f]{64})/(\d+/\d+\.hashes|seal\.json))$`)
 
 // IsValidName reports whether an archive can have a file of that name.

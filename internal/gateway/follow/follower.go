@@ -94,6 +94,8 @@ type Follower struct {
 
 	// firstHeight is the height below which blocks have expired, or 0.
 	firstHeight atomic.Uint64
+	// isIndexingStoredBlocks is set until the index has the blocks that were on disk at the start. None expires before that.
+	isIndexingStoredBlocks atomic.Bool
 	// unservedHeights holds the heights that were still missing after the last pass.
 	unservedHeights atomic.Pointer[eventlog.Ranges]
 	// lostSettlements is true for each settlement whose batch no upstream has. It is immutable once it is stored.
@@ -122,6 +124,8 @@ func New(options Options) *Follower {
 	f.hasAccumulator = options.Source.Identity().GenesisVersion >= protocol.Version4
 	if options.Retention > 0 {
 		options.Index.Archive.DeclareRetention()
+		unindexed := options.Index.ListUnindexedHeights(eventlog.HeightRange{First: 1, Last: maxHeight})
+		f.isIndexingStoredBlocks.Store(options.ImportHistory != nil || len(unindexed) > 0)
 	}
 	f.metrics = newMetrics(f)
 	return f

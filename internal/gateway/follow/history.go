@@ -72,6 +72,7 @@ func (f *Follower) maintainHistory(ctx context.Context) error {
 		if err := f.indexDuring(ctx, func(context.Context) error { return nil }); err != nil {
 			return err
 		}
+		f.isIndexingStoredBlocks.Store(false)
 		if f.Retention > 0 && tip.Height > 0 && time.Since(sweptAt) > f.Retention/sweepsPerRetention {
 			sweptAt = time.Now()
 			if err := f.removeExpiredBlocks(ctx); err != nil {
@@ -144,7 +145,8 @@ func (f *Follower) indexNewestGroup() (hasProgressed bool, _ error) {
 	}
 	f.reportDamage(damaged)
 	f.skipExpiredHeights()
-	bounds := f.getRetainedHeights()
+	// An expired block of the archive is indexed too, because only the index shows whether its transfers are settled.
+	bounds := eventlog.HeightRange{First: max(f.Index.GetPrunedHeight(), 1), Last: f.GetIndexedHeight()}
 	if f.GetTip().Height == 0 {
 		bounds.Last = maxHeight // The archive is indexed even if no upstream answers.
 	}
@@ -239,13 +241,16 @@ func (f *Follower) copyOldBlocks(
 	if !anchor.IsBeforeAccumulator(lastHeight) {
 		lastHeight = anchor.Accumulator.FirstHeight - 1
 	}
-	for _, gap := range slices.Backward(f.listMissingHeights().Intersect(eventlog.HeightRange{Last: lastHeight})) {
+	bounds := eventlog.HeightRange{First: 1, Last: lastHeight}
+	missing := f.listMissingHeights().Intersect(bounds)
+	// The refusal of a gap's last height says nothing about the blocks that a node is converting, so they are requested apart.
+	for _, gap := range slices.Backward(slices.Concat(missing.Overlap(archives.Converting), missing.Overlap(archives.Converting.Complement(bounds)))) {
 		rest, downloadErr, err := f.copyBackward(ctx, gap)
 		if err != nil {
 			return nil, err
 		}
 		if errors.Is(downloadErr, client.ErrHistoryPruned) && archives.HasEveryUpstream {
-			oldGaps = oldGaps.Merge(archives.Claimed.Complement(rest))
+			oldGaps = oldGaps.Merge(archives.Claimed.Merge(archives.Converting).Complement(rest))
 		}
 	}
 	return oldGaps, nil

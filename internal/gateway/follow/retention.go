@@ -28,7 +28,7 @@ func (f *Follower) getExpiryTime() time.Time {
 
 // skipExpiredHeights stops the copying of history, and reports true, once the latest range starts with an expired block.
 func (f *Follower) skipExpiredHeights() bool {
-	if f.Retention == 0 || f.GetTip().Height == 0 {
+	if f.Retention == 0 || f.GetTip().Height == 0 || f.isIndexingStoredBlocks.Load() {
 		return false
 	}
 	// A header has the time of the block before it.
@@ -57,12 +57,12 @@ func (f *Follower) removeExpiredBlocks(ctx context.Context) error {
 		return nil
 	}
 	firstHeight, err := f.Index.FindFirstRetainedHeight(ctx, f.getExpiryTime())
+	if err == nil && firstHeight > f.Index.GetRanges()[0].First {
+		f.raiseFirstHeight(firstHeight)
+		err = f.Index.PruneBelow(ctx, firstHeight)
+	}
 	if errors.Is(err, index.ErrDamaged) || errors.Is(err, eventlog.ErrPruned) {
 		return nil // A pass repairs the block.
 	}
-	if err != nil || firstHeight <= f.Index.GetRanges()[0].First {
-		return err
-	}
-	f.raiseFirstHeight(firstHeight)
-	return f.Index.PruneBelow(ctx, firstHeight)
+	return err
 }

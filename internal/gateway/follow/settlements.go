@@ -29,7 +29,7 @@ func (f *Follower) explainSettlements(ctx context.Context, archives *upstream.Ar
 			f.logDownloadFailure(settled.Batch.SourceHeight, err)
 		}
 		if sent == nil {
-			lost[settled] = f.isBatchLost(settled) || (err == nil && archives.HasEveryUpstream)
+			lost[settled] = f.isBatchLost(settled) || (err == nil && archives.HasEveryUpstream && !archives.Converting.Contains(settled.Batch.SourceHeight))
 		} else if err := f.Index.AddCopiedBatch(sent); err != nil {
 			return err
 		}

@@ -64,7 +64,7 @@ func (x *Index) loadDirectory(height uint64) (*directory, error) {
 	if block := x.tail.Load().findBlock(height); block != nil {
 		return block.directory, nil
 	}
-	if height < x.firstHeight.Load() {
+	if height < x.firstHeight.Load() && !x.GetRanges().Contains(height) {
 		return nil, x.describeMissingHeight(height)
 	}
 	return x.directories.GetOrLoad(height, func() (*directory, int, error) {

@@ -76,7 +76,7 @@ type Index struct {
 	// ranges holds the heights of coverage that Archive has, and the complete blocks of tail.
 	ranges  atomic.Pointer[eventlog.Ranges]
 	oldGaps atomic.Pointer[eventlog.Ranges]
-	// firstHeight is the height below which PruneBelow has removed all blocks. Archive keeps the rest of its segment.
+	// firstHeight is the argument of the last PruneBelow. Archive keeps whole segments, so it has some removed blocks.
 	firstHeight atomic.Uint64
 	// unsettledHeight is the last result of findUnsettledHeight, or 0.
 	unsettledHeight atomic.Uint64

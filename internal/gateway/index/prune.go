@@ -14,7 +14,10 @@ import (
 
 // A gateway with a retention keeps one range of heights per ledger. That starts early enough to hold every block of
 // each transfer that was unsettled at the expiry time: its saving block, and on the other ledger every block that can
-// have delivered it. So no query has to reason about a transfer with a part of its blocks.
+// have delivered it.
+//
+// Below that range it keeps a block from before protocol version 4 until it has seen the settlement of all its batches.
+// Earlier releases stored such blocks singly, they may be the last copies, and their refunds name no account without them.
 
 // deletionsPerBatch bounds the memory of a sweep.
 const deletionsPerBatch = 4096
@@ -44,17 +47,41 @@ func (x *Index) FindFirstRetainedHeight(ctx context.Context, expiryTime time.Tim
 // else heights.Last.
 func (x *Index) findUnsettledHeight(ctx context.Context, heights eventlog.HeightRange) (uint64, error) {
 	for height := heights.First; height < heights.Last && ctx.Err() == nil; height++ {
-		_, events, err := x.ReadEvents(height, protocol.EventBatchSent)
-		if err != nil {
-			return 0, err
-		}
-		for _, event := range events {
-			if isSettled, err := x.isSettledBelow(event.(*protocol.BatchSent), heights.Last); !isSettled {
-				return height, err
-			}
+		if isSettled, err := x.isBlockSettledBelow(height, heights.Last); !isSettled {
+			return height, err
 		}
 	}
 	return heights.Last, ctx.Err()
+}
+
+// listUnsettledOldHeights returns the heights below the latest range, from before protocol version 4, that sent a batch which
+// was not fully settled below endHeight.
+func (x *Index) listUnsettledOldHeights(ctx context.Context, endHeight uint64) (unsettled eventlog.Ranges, _ error) {
+	ranges := x.GetRanges()
+	for _, heights := range ranges[:max(len(ranges), 1)-1] {
+		for height := heights.First; height <= heights.Last && ctx.Err() == nil; height++ {
+			stamp, err := x.readStamp(height)
+			if err != nil || stamp.version >= protocol.Version4 {
+				return unsettled, err
+			}
+			if isSettled, err := x.isBlockSettledBelow(height, endHeight); err != nil {
+				return nil, err
+			} else if !isSettled {
+				unsettled = unsettled.Union(eventlog.HeightRange{First: height, Last: height})
+			}
+		}
+	}
+	return unsettled, ctx.Err()
+}
+
+func (x *Index) isBlockSettledBelow(height, endHeight uint64) (bool, error) {
+	_, events, err := x.ReadEvents(height, protocol.EventBatchSent)
+	for _, event := range events {
+		if isSettled, err := x.isSettledBelow(event.(*protocol.BatchSent), endHeight); !isSettled {
+			return false, err
+		}
+	}
+	return err == nil, err
 }
 
 func (x *Index) isSettledBelow(sent *protocol.BatchSent, endHeight uint64) (bool, error) {
@@ -83,29 +110,37 @@ func (x *Index) isSettledBelow(sent *protocol.BatchSent, endHeight uint64) (bool
 	return err == nil && settledCount >= sent.Batch.PacketCount, err
 }
 
-// PruneBelow removes the blocks below firstHeight. It reads every key by transaction and by address, so the caller
-// should let a fraction of the retention period pass between calls.
+// GetPrunedHeight returns the argument of the last PruneBelow, or 0.
+func (x *Index) GetPrunedHeight() uint64 { return x.firstHeight.Load() }
+
+// PruneBelow removes the blocks below firstHeight, except those of listUnsettledOldHeights. It reads every key by transaction
+// and by address, so the caller should let a fraction of the retention period pass between calls.
 func (x *Index) PruneBelow(ctx context.Context, firstHeight uint64) error {
 	if err := x.WriteTail(); err != nil {
 		return err
 	}
-	if err := x.shrinkCoverage(firstHeight); err != nil {
+	kept, err := x.listUnsettledOldHeights(ctx, firstHeight)
+	if err != nil {
 		return err
 	}
-	if err := x.deleteBlocks(firstHeight); err != nil {
+	kept = kept.Union(eventlog.HeightRange{First: firstHeight, Last: math.MaxInt64})
+	if err := x.shrinkCoverage(firstHeight, kept); err != nil {
+		return err
+	}
+	if err := x.deleteBlocks(firstHeight, kept); err != nil {
 		return err
 	}
 	x.directories.Clear()
 	x.events.Purge()
 	defer x.outcomeGeneration.Add(1)
-	isChangeExpired := func(key, _ []byte) bool { return getChangeHeight(key) < firstHeight }
+	isChangeExpired := func(key, _ []byte) bool { return !kept.Contains(getChangeHeight(key)) }
 	expiryChecks := map[disk.Table]func(key, value []byte) bool{
 		tableChange:     isChangeExpired,
 		tableUncredited: isChangeExpired,
-		tableOutcome:    func(key, _ []byte) bool { return binary.BigEndian.Uint64(key[len(key)-16:]) < firstHeight },
+		tableOutcome:    func(key, _ []byte) bool { return !kept.Contains(binary.BigEndian.Uint64(key[len(key)-16:])) },
 		tableTransaction: func(_, value []byte) bool {
 			location, _ := decodeTransactionLocation(value)
-			return location.height < firstHeight
+			return !kept.Contains(location.height)
 		},
 	}
 	for table, isExpired := range expiryChecks {
@@ -116,13 +151,13 @@ func (x *Index) PruneBelow(ctx context.Context, firstHeight uint64) error {
 	return nil
 }
 
-func (x *Index) shrinkCoverage(firstHeight uint64) error {
+func (x *Index) shrinkCoverage(firstHeight uint64, kept eventlog.Ranges) error {
 	x.coverageMutex.Lock()
 	defer x.coverageMutex.Unlock()
 	previous := x.coverage.Load()
-	isPruned := func(entry settlement) bool { return entry.Height < firstHeight }
+	isPruned := func(entry settlement) bool { return !kept.Contains(entry.Height) }
 	err := x.storeCoverage(&coverage{
-		ranges:     previous.ranges.Intersect(eventlog.HeightRange{First: firstHeight, Last: math.MaxUint64}),
+		ranges:     previous.ranges.Overlap(kept),
 		unresolved: slices.DeleteFunc(slices.Clone(previous.unresolved), isPruned),
 	})
 	x.updateTail(func(blocks tail) tail {
@@ -132,7 +167,7 @@ func (x *Index) shrinkCoverage(firstHeight uint64) error {
 	return err
 }
 
-func (x *Index) deleteBlocks(firstHeight uint64) error {
+func (x *Index) deleteBlocks(firstHeight uint64, kept eventlog.Ranges) error {
 	x.uncreditedMutex.Lock()
 	defer x.uncreditedMutex.Unlock()
 	covered, err := x.readRanges(tableUncreditedCoverage)
@@ -141,15 +176,18 @@ func (x *Index) deleteBlocks(firstHeight uint64) error {
 	}
 	batch := x.disk.NewBatch()
 	if len(covered) > 0 {
-		writeRanges(batch, tableUncreditedCoverage, covered.Intersect(eventlog.HeightRange{First: firstHeight, Last: math.MaxUint64}))
+		writeRanges(batch, tableUncreditedCoverage, covered.Overlap(kept))
 	}
-	for _, table := range []disk.Table{tableBatchTransactions, tableTime} {
-		batch.DeleteRange(table.EncodeKey(), table.EncodeKey(firstHeight))
+	removed := kept.Complement(eventlog.HeightRange{First: 1, Last: firstHeight})
+	for _, heights := range removed {
+		for _, table := range []disk.Table{tableBatchTransactions, tableTime} {
+			batch.DeleteRange(table.EncodeKey(heights.First), table.EncodeKey(heights.Last+1))
+		}
 	}
 	if err := x.disk.CommitUnsynced(batch); err != nil {
 		return err
 	}
-	return x.Archive.DropBelow(firstHeight)
+	return x.Archive.DropSegments(removed...)
 }
 
 func (x *Index) sweepTable(ctx context.Context, table disk.Table, isExpired func(key, value []byte) bool) error {

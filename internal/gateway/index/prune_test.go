@@ -4,9 +4,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
 	"github.com/proofrelay/proofrelay/lightclient"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 func TestRetentionKeepsEveryBlockOfAnUnsettledTransfer(t *testing.T) {
@@ -26,4 +29,21 @@ func TestRetentionKeepsEveryBlockOfAnUnsettledTransfer(t *testing.T) {
 	require.Equal(t, lightclient.OutcomeCredited, verifyProof(t, h.Kestrel, credited.EncodeProof()).Outcome)
 	require.Equal(t, lightclient.OutcomeIncluded, getRefreshedTransaction(t, source, h.savedID).Outcome)
 	require.False(t, source.HasTransaction(h.acknowledgedID), "a settled transfer has expired")
+}
+
+func TestSingleOldBlockExpiresAfterItsSettlement(t *testing.T) {
+	pair := ledgertest.NewPair(t, ledgertest.Options{Version: protocol.Version3})
+	id := commitOperations(t, pair.Kestrel, pair.Kestrel.BuildTransfer(1000))[0]
+	savingHeight := pair.Kestrel.Height()
+	pair.Kestrel.CommitEmptyBlocks(3)
+	pair.RelayUntilIdle()
+	pair.Kestrel.CommitEmptyBlocks(1)
+	indexes, closeIndexes := openIndexes(t, vfs.NewMem())
+	defer closeIndexes()
+	addHeights(t, indexes[0], pair.Kestrel, append(listHeights(pair.Kestrel)[savingHeight+1:], savingHeight)...)
+
+	require.NoError(t, indexes[0].PruneBelow(t.Context(), savingHeight+3))
+	require.Equal(t, lightclient.OutcomeAcknowledged, getRefreshedTransaction(t, indexes[0], id).Outcome)
+	require.NoError(t, indexes[0].PruneBelow(t.Context(), pair.Kestrel.Height()))
+	require.False(t, indexes[0].HasTransaction(id))
 }

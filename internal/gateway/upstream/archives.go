@@ -9,6 +9,7 @@ import (
 
 	"github.com/proofrelay/proofrelay/internal/apiserver/caller"
 	"github.com/proofrelay/proofrelay/internal/archive"
+	"github.com/proofrelay/proofrelay/internal/archive/layout"
 	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/lightclient"
 )
@@ -20,6 +21,8 @@ type Archives struct {
 	*archive.Reader
 	// Claimed holds the heights that some of them claim to have.
 	Claimed eventlog.Ranges
+	// Converting holds the heights that some of them may still add from the data of an earlier release.
+	Converting eventlog.Ranges
 	// HasEveryUpstream means that each upstream endpoint is among them.
 	HasEveryUpstream bool
 }
@@ -34,20 +37,17 @@ func (s *Source) OpenArchives(ctx context.Context, gateways []archive.Source, ch
 	options.CheckCommit = func(_ context.Context, header *lightclient.Header) error { return s.checkCommit(changes, header) }
 	ctx, cancel := context.WithTimeout(ctx, manifestTimeout)
 	defer cancel()
-	claims := make([]*eventlog.Ranges, len(sources))
+	manifests := make([]*layout.Manifest, len(sources))
 	var requests sync.WaitGroup
 	for index, source := range sources {
-		requests.Go(func() {
-			if manifest, err := archive.ReadManifest(ctx, source, s.Identity()); err == nil {
-				claims[index] = new(eventlog.Ranges(manifest.Blocks))
-			}
-		})
+		requests.Go(func() { manifests[index], _ = archive.ReadManifest(ctx, source, s.Identity()) })
 	}
 	requests.Wait()
 	archives := &Archives{HasEveryUpstream: true}
-	for index, claimed := range claims {
-		if claimed != nil {
-			archives.Claimed = archives.Claimed.Merge(*claimed)
+	for index, manifest := range manifests {
+		if manifest != nil {
+			archives.Claimed = archives.Claimed.Merge(eventlog.Ranges(manifest.Blocks))
+			archives.Converting = archives.Converting.Merge(eventlog.Ranges(manifest.Converting))
 			options.Sources = append(options.Sources, sources[index])
 		} else if index >= mirrorCount+len(gateways) {
 			archives.HasEveryUpstream = false

@@ -24,6 +24,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/proofrelay/proofrelay/internal/archive/archivestore"
+	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/fileio/disk"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -84,6 +85,15 @@ func describeFailure(directory string, err error) error {
 // Export copies everything to destination, newest first, verifies the copy, and then closes and deletes the database.
 func (s *Store) Export(ctx context.Context, destination *archivestore.Store) error {
 	exportAll := func() error {
+		err := s.disk.ScanBackward(tableDirectory.EncodeKey(), tableDirectory.EncodeUpperBound(), func(key, _ []byte) (bool, error) {
+			stored := eventlog.HeightRange{First: 1}
+			err := disk.DecodeIntegers(key[1:], &stored.Last)
+			destination.DeclareConverting(eventlog.Ranges{}.Union(stored))
+			return false, err
+		})
+		if err != nil {
+			return err
+		}
 		if err := s.forEachBlock(ctx, destination.AppendEncoded); err != nil {
 			return err
 		}
@@ -97,6 +107,7 @@ func (s *Store) Export(ctx context.Context, destination *archivestore.Store) err
 	if err := exportAll(); err != nil {
 		return describeFailure(s.directory, err)
 	}
+	destination.DeclareConverting(nil)
 	if err := s.Close(); err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/internal/archive"
 	"github.com/proofrelay/proofrelay/internal/archive/layout"
 	"github.com/proofrelay/proofrelay/internal/eventlog"
 )
@@ -70,6 +71,9 @@ func TestOldEventsAreServedBeforeTheyAreMigrated(t *testing.T) {
 		verifyHeight(t, s, height)
 	}
 	require.Empty(t, s.GetArchive().GetRanges())
+	manifest, err := archive.ReadManifest(t.Context(), s.GetArchive(), buildOptions(memory, 0).Identity)
+	require.NoError(t, err)
+	require.Equal(t, version1Heights, eventlog.Ranges(manifest.Converting))
 	close(isDiskFull)
 	<-s.Failed()
 	require.ErrorIs(t, s.Close(), syscall.ENOSPC)

@@ -93,6 +93,7 @@ func Open(options Options) (h *History, err error) {
 	if h.oldEvents, err = eventfiles.Open(h.disk); err != nil {
 		return nil, err
 	}
+	h.archive.DeclareConverting(h.oldEvents.GetRanges())
 	if h.bounds, err = loadBounds(h.disk, h.oldEvents.GetDurableHeight()); err != nil {
 		return nil, err
 	}

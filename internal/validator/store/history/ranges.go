@@ -67,7 +67,7 @@ func (h *History) Prune(batch disk.Batch, firstHeight uint64) error {
 	}
 	return cmp.Or(
 		h.changeArchive(func() error { return h.archive.DropBelow(firstHeight) }),
-		h.oldEvents.Remove(eventlog.HeightRange{Last: firstHeight - 1}),
+		h.removeOldEvents(eventlog.HeightRange{Last: firstHeight - 1}),
 		h.index.Prune(firstHeight))
 }
 

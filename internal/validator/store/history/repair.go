@@ -76,8 +76,14 @@ func (h *History) MigrateOldEvents() (damaged eventlog.Ranges, hasMore bool, err
 	}
 	h.removalMutex.Lock()
 	defer h.removalMutex.Unlock()
-	err = h.oldEvents.Remove(exported)
+	err = h.removeOldEvents(exported)
 	return damaged, len(h.oldEvents.GetRanges()) > 0, err
+}
+
+func (h *History) removeOldEvents(heights eventlog.HeightRange) error {
+	err := h.oldEvents.Remove(heights)
+	h.archive.DeclareConverting(h.oldEvents.GetRanges())
+	return err
 }
 
 // RepairIndex computes one run for the newest retained heights that the index does not cover: those of
