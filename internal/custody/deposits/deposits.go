@@ -46,6 +46,8 @@ type Service struct {
 	HotAddress protocol.Address
 	// ColdAddresses has at most one address per ledger ID.
 	ColdAddresses map[string]protocol.Address
+	// FirstHeights has, by ledger ID, a height below which pending blocks are neither scanned nor reported. They stay in the database.
+	FirstHeights map[string]uint64
 }
 
 // Bulk is the request and the response of POST /v1/addresses/bulk.
@@ -119,7 +121,7 @@ func (s *Service) handleStatus(request *http.Request) (int, any, error) {
 		`SELECT (SELECT COUNT(*) FROM deposit_addresses) - (SELECT COUNT(*) FROM deposit_addresses WHERE customer_id = '')`)
 	states := make(map[string]*scanState)
 	for _, ledger := range s.Client.Ledgers() {
-		states[ledger.ID()] = queryScanState(&batch, ledger.ID())
+		states[ledger.ID()] = s.queryScanState(&batch, ledger.ID())
 	}
 	if err := s.DB.Read(request.Context(), &batch); err != nil {
 		return 0, nil, err

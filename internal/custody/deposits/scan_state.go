@@ -18,6 +18,8 @@ const maxHeight = math.MaxInt64
 // scanState is a ledger's row of deposit_scans, with its rows of deposit_scan_requests applied.
 type scanState struct {
 	ledgerID string
+	// firstHeight is that of Service.FirstHeights.
+	firstHeight uint64
 	// token changes with every write of the row. It is 0 before the first.
 	token int64
 	// nextHeight follows the highest scanned block, whose time is blockTimeMs. Both are 0 before the first scan.
@@ -29,8 +31,8 @@ type scanState struct {
 }
 
 // queryScanState adds the statements that fill the result. They must run on one snapshot.
-func queryScanState(batch *database.Batch, ledgerID string) *scanState {
-	state := &scanState{ledgerID: ledgerID}
+func (s *Service) queryScanState(batch *database.Batch, ledgerID string) *scanState {
+	state := &scanState{ledgerID: ledgerID, firstHeight: s.FirstHeights[ledgerID]}
 	batch.Query(func(row database.Row) error {
 		var pending []byte
 		err := row.Scan(&state.token, &state.nextHeight, &state.blockTimeMs, &pending)
@@ -48,7 +50,7 @@ func queryScanState(batch *database.Batch, ledgerID string) *scanState {
 
 // listEarlierRanges returns the pending blocks below the highest scanned one.
 func (s *scanState) listEarlierRanges() eventlog.Ranges {
-	return s.pending.Subtract(eventlog.HeightRange{First: s.nextHeight, Last: maxHeight})
+	return s.pending.Intersect(eventlog.HeightRange{First: max(s.firstHeight, 1), Last: max(s.nextHeight, 1) - 1})
 }
 
 func (s *scanState) buildStatus() LedgerStatus {
@@ -58,7 +60,9 @@ func (s *scanState) buildStatus() LedgerStatus {
 	}
 	if s.nextHeight > 0 {
 		status.LatestHeight, status.LatestTime = s.nextHeight-1, time.UnixMilli(s.blockTimeMs).UTC()
-		status.CompleteHeight = s.pending[0].First - 1
+	}
+	if status.CompleteHeight = status.LatestHeight; len(status.PendingRanges) > 0 {
+		status.CompleteHeight = status.PendingRanges[0].First - 1
 	}
 	return status
 }

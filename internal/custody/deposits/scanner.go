@@ -151,7 +151,7 @@ func (s *Scanner) recordGap(ctx context.Context, height uint64, readErr error) e
 
 func (s *Scanner) loadState(ctx context.Context) (*scanState, error) {
 	var batch database.Batch
-	state := queryScanState(&batch, s.ledger.ID())
+	state := s.service.queryScanState(&batch, s.ledger.ID())
 	if err := s.service.DB.Read(ctx, &batch); err != nil {
 		return nil, err
 	}
