@@ -1,6 +1,7 @@
 import { mapConcurrently, submitTransactions } from "./bulk.ts";
 import { type Checkpoint, CHECKPOINT_VERSION } from "./checkpoint.ts";
 import { requireValid } from "./codec.ts";
+import { bindCredentials } from "./credentials.ts";
 import { checkInbound } from "./decline.ts";
 import { DepositFollower, type DepositPage, type FollowOptions } from "./deposits.ts";
 import { Endpoint } from "./endpoint.ts";
@@ -11,7 +12,7 @@ import { keepSocketOpen } from "./keepalive.ts";
 import { formatAddress, getAddress, parseAddress, type Signer } from "./keys.ts";
 import { Ledger } from "./ledger.ts";
 import { Lookup } from "./lookup.ts";
-import { type Network, parseGatewayOperators, parseUrls, selectRoute } from "./network.ts";
+import { getNextSlotTime, type Network, parseGatewayOperators, parseUrls, selectRoute } from "./network.ts";
 import { Operators } from "./operators.ts";
 import { completePayment } from "./pay.ts";
 import { derivePaymentId } from "./payment-id.ts";
@@ -27,6 +28,8 @@ import { checkWaitOptions, Waiter, type WaitOptions } from "./wait.ts";
 
 const DEFAULT_VALIDITY_MS = 120_000;
 const DEFAULT_TIMEOUT_MS = 600_000;
+/** What a quote allows for each of submitting, finalizing and relaying, unless that is over half a block interval. */
+const QUOTE_MARGIN_MS = 500;
 /** The queries of one getStatuses call that run at once. */
 const MAX_CONCURRENT_QUERIES = 64;
 
@@ -90,6 +93,15 @@ export interface CancelRequest extends UnusualOptions, FeeOptions {
   fee?: bigint;
 }
 
+export type QuoteRequest = Pick<PayRequest, "ledgerId" | "receiver" | "denom" | "maxFeeMultiple"> & Pick<PaymentRequest, "id">;
+
+export interface Quote {
+  /** The default fee of such a payment, in base units of its denom. */
+  fee: bigint;
+  /** When the block schedule expects the receiver to have the funds, if the payment is submitted now. An outage delays that. */
+  arrivalTime: Date;
+}
+
 export interface Balances {
   height: bigint;
   /** Maps each denom with a nonzero balance to its base units. */
@@ -118,7 +130,8 @@ export class Client {
       const urls = parseUrls("endpoints", useValidators ? config.endpoints : []);
       const validators = urls.map((url, index) => new Endpoint(url, { isOperator: false, index }, transports));
       const roster = { validatorCount: urls.length, operatorCount: operators.length, hasSingleMember: config.validators.length === 1 };
-      return new Ledger(config, new EndpointPool(config.id, gateways, validators, roster), operatorKeys);
+      const mirrors = parseUrls("archives", config.archives).map((url) => bindCredentials(url, transports.fetch));
+      return new Ledger(config, new EndpointPool(config.id, gateways, validators, roster), operatorKeys, mirrors);
     });
   }
 
@@ -184,7 +197,7 @@ export class Client {
     return (await selectRoute(this.#ledgers, ledgerId)[0].getAccountSequence(address, signal)).value;
   }
 
-  /** Yields the payments to an address as blocks arrive. It outlasts outages, but fails if every endpoint lacks a block. */
+  /** Yields the payments to an address as blocks arrive. It outlasts outages, but fails if everyone lacks a block from before protocol version 4. */
   followDeposits(addressText: string, options: FollowOptions): AsyncGenerator<DepositPage, never> {
     const { ledgerId, address } = parseAddress(addressText);
     return new DepositFollower(selectRoute(this.#ledgers, ledgerId), address).followPages(options);
@@ -229,6 +242,19 @@ export class Client {
     const ledgers = selectRoute(this.#ledgers, ledgerId);
     const intent = { sender: formatAddress(ledgerId, address), paymentId: derivePaymentId(id) };
     return (await Promise.all([findPayment(ledgers, intent, signal), ledgers[0].payments.checkActivation(signal)]))[0];
+  }
+
+  /** Returns the fee and the arrival time of a payment. Pass that fee when signing, so that the user pays what was shown. */
+  async quotePayment(request: QuoteRequest, { signal }: CallOptions = {}): Promise<Quote> {
+    const [source] = selectRoute(this.#ledgers, request.ledgerId);
+    const [destination] = selectRoute(this.#ledgers, parseAddress(request.receiver).ledgerId);
+    const { fee } = await buildEnvelope(source, { id: request.id, denom: request.denom, maxFeeMultiple: request.maxFeeMultiple }, signal);
+    let arrivalTimeMs = Date.now();
+    for (const { config } of new Set([source, destination])) {
+      const marginMs = Math.min(QUOTE_MARGIN_MS, config.blockIntervalMs / 2);
+      arrivalTimeMs = getNextSlotTime(config, arrivalTimeMs + marginMs) + marginMs;
+    }
+    return { fee, arrivalTime: new Date(arrivalTimeMs) };
   }
 
   /** Signs the transaction of cancelPayment. It submits nothing. */
@@ -306,7 +332,8 @@ export class Client {
   #parseReference(reference: TransactionReference): [LedgerPair, SignedTransaction | string] {
     if ("encoded" in reference) {
       const transaction = decodeTransaction(this.#network, reference.encoded);
-      return [selectRoute(this.#ledgers, transaction.ledgerId), transaction];
+      // Version 1 bytes name no network, so their validity window proves nothing about this one.
+      return [selectRoute(this.#ledgers, transaction.ledgerId), transaction.format === "PRT1" ? transaction.id : transaction];
     }
     const id = reference.id.trim().toLowerCase();
     if (!/^[0-9a-f]{64}$/.test(id)) throw new RejectionError("invalid_field", `id is "${sanitizeText(id)}", expected 64 hexadecimal digits`);

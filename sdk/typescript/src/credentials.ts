@@ -2,6 +2,13 @@
 
 import { base64 } from "@scure/base";
 
+/** Returns url without its credentials, and a function that is send with them. Every request of this client has its headers in a plain object. */
+export function bindCredentials(url: string, send: typeof fetch): { url: string; fetch: typeof fetch } {
+  const { baseUrl, authorization } = separateCredentials(url);
+  if (!authorization) return { url: baseUrl, fetch: send };
+  return { url: baseUrl, fetch: (input, init) => send(input, { ...init, headers: { ...(init?.headers as Record<string, string>), Authorization: authorization } }) };
+}
+
 /** Returns url without its credentials, and those as the value of an Authorization header. */
 export function separateCredentials(url: string): { baseUrl: string; authorization?: string } {
   const parsed = new URL(url);

@@ -1,12 +1,15 @@
-// Follows the payments to one address, from a gateway's index or from every block.
+// Follows the payments to one address, from a gateway's index or from every block. Blocks come from an endpoint's API or from
+// any archive: a long range of old ones from archives first, and everything else from the API first.
 
 import { equalBytes } from "@noble/curves/utils.js";
 import { hex } from "@scure/base";
+import { SEGMENT_BLOCKS } from "./archive-files.ts";
 import { ADDRESS_SIZE, computeHash, Reader, requireEqual, requireValid } from "./codec.ts";
 import type { Endpoint } from "./endpoint.ts";
 import { hasCause, isOutOfRange, RejectionError, UnavailableError, UNTRUSTED_SET_HINT, UntrustedSetError, UpstreamFailedError } from "./errors.ts";
 import { MAX_EVENTS_SIZE, verifyBlockEvents } from "./events.ts";
 import { getCommitTime, type TrustedHeader } from "./header.ts";
+import type { HeightRange } from "./history-search.ts";
 import { formatAddress } from "./keys.ts";
 import type { Ledger } from "./ledger.ts";
 import type { ProvenPayment } from "./status.ts";
@@ -16,6 +19,12 @@ import { type Fields, parseBytes, parseFields, parseList, parseUint } from "./tr
 
 const ROWS_PER_PAGE = 100;
 const BLOCKS_PER_PAGE = 16;
+/** The number of blocks from which on a range is read from archives first. */
+const MIN_ARCHIVED_AGE = 2n * SEGMENT_BLOCKS;
+/** How long the API comes first after the archives have failed. */
+const ARCHIVE_RETRY_INTERVAL_MS = 60_000;
+/** A page from an archive ends with its segment, or with the block whose bodies pass this size. */
+const MAX_ARCHIVED_PAGE_SIZE = 16 << 20;
 const BODIES_PER_REQUEST = 16;
 const MAX_POLL_INTERVAL_MS = 1000;
 /** Allows for endpoints that lag, together with a local clock that is behind. */
@@ -31,6 +40,8 @@ export interface Deposit {
   /** The permanent key. It names the ledger, and is the same with and without trustIndex, and in every other interface. */
   id: string;
   height: bigint;
+  /** When the validators voted for the block. Endpoints hold different votes, so it can differ slightly between them: key nothing by it. */
+  time: Date;
   sender: string;
   /** The token's name on the receiver's ledger. */
   denom: string;
@@ -54,6 +65,7 @@ export interface DepositPage {
   isProvenComplete: boolean;
 }
 
+type UntimedDeposit = Omit<Deposit, "time">;
 type PageContents = Omit<DepositPage, "cursor">;
 
 export interface FollowOptions {
@@ -74,6 +86,7 @@ export class DepositFollower {
   readonly #address: Uint8Array;
   readonly #addressText: string;
   readonly #origin: string;
+  #archiveFailureTime = -Infinity;
 
   constructor([ledger, counterparty]: [Ledger, Ledger], address: Uint8Array) {
     this.#ledger = ledger;
@@ -86,8 +99,8 @@ export class DepositFollower {
   async *followPages({ firstHeight, cursor, trustIndex, signal, onFailure }: FollowOptions): AsyncGenerator<DepositPage, never> {
     if (cursor !== undefined) firstHeight = this.#parseCursor(cursor);
     if (typeof firstHeight !== "bigint" || firstHeight < 1n) throw new RejectionError("invalid_field", "firstHeight must be a positive bigint");
-    const { pool, config } = this.#ledger;
     for (let nextHeight = firstHeight, tipHeight = 0n; ; ) {
+      let permanentError: Error | undefined;
       try {
         if (nextHeight > tipHeight) {
           const tip = await this.#ledger.getTip({ signal });
@@ -95,22 +108,64 @@ export class DepositFollower {
           if (nextHeight === firstHeight) this.#checkFirstHeight(firstHeight, tip.header);
         }
         if (nextHeight <= tipHeight) {
-          const range = { firstHeight: nextHeight, lastHeight: tipHeight };
-          const send = (endpoint: Endpoint, requestSignal: AbortSignal) =>
-            trustIndex && endpoint.isGateway ? this.#readIndex(endpoint, range, requestSignal) : this.#readBlocks(endpoint, range, requestSignal);
-          const goal = `served the deposits from height ${nextHeight}`;
-          const page = await pool.runQuery({ goal, initialCount: 1, send, selectResult: ([{ value }]) => value, signal });
+          const page = await this.#readPage({ firstHeight: nextHeight, lastHeight: tipHeight }, !!trustIndex, signal);
+          if (page instanceof Error) throw (permanentError = page);
           nextHeight = page.nextHeight;
           yield { ...page, cursor: `${nextHeight}:0@${this.#origin}` };
           continue;
         }
       } catch (error) {
-        if (!(error instanceof UnavailableError) || isHistoryMissing(error)) throw error;
-        if (needsEarlierSet(error, pool.listEndpoints().length)) throw new UnavailableError(error.errors, error.message + UNTRUSTED_SET_HINT);
+        if (!(error instanceof UnavailableError) || permanentError) throw error;
         onFailure?.(error);
       }
-      await sleep(Math.min(MAX_POLL_INTERVAL_MS, config.blockIntervalMs), signal);
+      await sleep(Math.min(MAX_POLL_INTERVAL_MS, this.#ledger.config.blockIntervalMs), signal);
     }
+  }
+
+  /** Returns the deposits of the first one or more blocks of range, or an error that no retry changes. It throws any other. */
+  async #readPage(range: HeightRange, trustIndex: boolean, signal?: AbortSignal): Promise<PageContents | UnavailableError> {
+    const { pool, history } = this.#ledger;
+    const isOld = !trustIndex && range.lastHeight - range.firstHeight > MIN_ARCHIVED_AGE;
+    const prefersArchives = isOld && Math.abs(Date.now() - this.#archiveFailureTime) > ARCHIVE_RETRY_INTERVAL_MS;
+    let archived = prefersArchives ? await this.#readArchive(range, signal).catch(keepUnavailable) : undefined;
+    if (archived && !(archived instanceof Error)) return archived;
+    const send = (endpoint: Endpoint, requestSignal: AbortSignal) =>
+      trustIndex && endpoint.isGateway ? this.#readIndex(endpoint, range, requestSignal) : this.#readBlocks(endpoint, range, requestSignal);
+    const goal = `served the deposits from height ${range.firstHeight}`;
+    const served = await pool.runQuery({ goal, initialCount: 1, send, selectResult: ([{ value }]) => value, signal }).catch(keepUnavailable);
+    if (!(served instanceof Error)) return served;
+    // A gateway gives `unavailable` for a block that its archive lacks too, so only a mirror can help then.
+    if (!history.hasMirrors && !served.errors.some(isUnprovable)) throw served;
+    archived ??= await this.#readArchive(range, signal).catch(keepUnavailable);
+    if (!(archived instanceof Error)) return archived;
+    const { errors } = served;
+    const isMissing = errors.length > 0 && errors.every(isMissingBlock);
+    const needsEarlierSet = errors.length === pool.listEndpoints().length && errors.every(isUnprovable);
+    if (!(isMissing || needsEarlierSet) || !(await history.mayBePruned(archived, range.firstHeight, signal))) throw archived;
+    return isMissing ? served : new UnavailableError(errors, served.message + UNTRUSTED_SET_HINT);
+  }
+
+  /** Ends the page before the first block that no archive serves, unless that is its first. */
+  async #readArchive({ firstHeight, lastHeight }: HeightRange, signal?: AbortSignal): Promise<PageContents> {
+    const { history } = this.#ledger;
+    const page: PageContents = { deposits: [], nextHeight: firstHeight, isProvenComplete: true };
+    try {
+      let bodySize = 0;
+      do {
+        const { header, events } = await history.readBlock(page.nextHeight, DEPOSIT_EVENT_KINDS, { lastHeight, signal });
+        const deposits = this.#listDeposits(events, header.height);
+        if (deposits.length > 0) appendDeposits(page, deposits, await history.readCommitTime(header, signal));
+        bodySize += events.reduce((sum, { body }) => sum + body.length, 0);
+      } while (page.nextHeight++ % SEGMENT_BLOCKS !== 0n && page.nextHeight <= lastHeight && bodySize < MAX_ARCHIVED_PAGE_SIZE);
+    } catch (error) {
+      this.#archiveFailureTime = Date.now();
+      if (!(error instanceof UnavailableError) || page.nextHeight === firstHeight) throw error;
+    }
+    return page;
+  }
+
+  #listDeposits(events: { kind: number; body: Uint8Array }[], height: bigint): UntimedDeposit[] {
+    return events.flatMap(({ kind, body }) => [...(kind === EVENT.batchReceived ? this.#readCredits(new Reader(body), height) : this.#readSends(new Reader(body), height))]);
   }
 
   #parseCursor(cursor: string): bigint {
@@ -143,7 +198,7 @@ export class DepositFollower {
     if (nextHeight <= firstHeight) return this.#readBlocks(gateway, { firstHeight, lastHeight: firstHeight }, signal);
 
     const deposits = new Map<string, Deposit>();
-    const authenticated = new Set<string>();
+    const commitTimes = new Map<string, number>();
     for (const row of rows.filter(({ kind, height }) => kind === "deposit" && parseUint(height) < nextHeight)) {
       const isSend = row.transactionLedgerId === this.#ledger.id;
       const [source, destination] = isSend ? [this.#ledger, this.#counterparty] : [this.#counterparty, this.#ledger];
@@ -153,14 +208,16 @@ export class DepositFollower {
       const height = (status.outcome ?? status.included)?.height ?? 0n;
       const isDeposit = payment?.receiver === this.#addressText && state === (isSend ? "executed" : "credited");
       requireValid(isDeposit && height >= firstHeight && height < nextHeight, `transaction ${id} is not a deposit of this page`);
+      let time = new Date(0);
       for (const { ledgerId, header } of headers) {
         // A proof uses only these parts of a header.
         const key = `${ledgerId} ${header.height} ${hex.encode(header.trailer.entriesRoot)}`;
-        if (!authenticated.has(key)) await (ledgerId === source.id ? source : destination).authenticateHeader(gateway, header, signal);
-        authenticated.add(key);
+        const commitTime = commitTimes.get(key) ?? (await (ledgerId === source.id ? source : destination).authenticateHeader(gateway, header, signal));
+        commitTimes.set(key, commitTime);
+        if (ledgerId === this.#ledger.id && header.height === height) time = new Date(commitTime);
       }
       const depositId = location ? this.#formatTransferId(location.batchHeader, location.packetIndex) : this.#formatSendId(id);
-      if (payment.sender !== this.#addressText) deposits.set(depositId, { ...this.#convertPayment(depositId, payment, height), transactionId: id });
+      if (payment.sender !== this.#addressText) deposits.set(depositId, { ...this.#convertPayment(depositId, payment, height), time, transactionId: id });
     }
     return { deposits: [...deposits.values()].sort((first, second) => Number(first.height - second.height)), nextHeight, isProvenComplete: false };
   }
@@ -172,9 +229,8 @@ export class DepositFollower {
     const page: PageContents = { deposits: [], nextHeight: firstHeight, isProvenComplete: true };
     for (const block of parseList(response.blocks, maxBlocks)) {
       const height = page.nextHeight++;
-      for (const { kind, body } of await this.#verifyEvents(endpoint, parseFields(block), height, signal)) {
-        page.deposits.push(...(kind === EVENT.batchReceived ? this.#readCredits(new Reader(body), height) : this.#readSends(new Reader(body), height)));
-      }
+      const { events, commitTime } = await this.#verifyEvents(endpoint, parseFields(block), height, signal);
+      appendDeposits(page, this.#listDeposits(events, height), commitTime);
     }
     requireValid(page.nextHeight > firstHeight, `response lacks height ${firstHeight}`);
     return page;
@@ -182,7 +238,7 @@ export class DepositFollower {
 
   /** Returns every event of DEPOSIT_EVENT_KINDS in block. */
   async #verifyEvents(endpoint: Endpoint, block: Fields, height: bigint, signal: AbortSignal) {
-    const { header, events } = await verifyBlockEvents(this.#ledger, endpoint, block, signal);
+    const { header, events, commitTime } = await verifyBlockEvents(this.#ledger, endpoint, block, signal);
     requireValid(header.height === height, `block has height ${header.height}, expected ${height}`);
     const selected = events.filter(({ kind }) => DEPOSIT_EVENT_KINDS.includes(kind));
     for (const missing = selected.filter(({ body }) => body.length === 0); missing.length > 0; ) {
@@ -195,10 +251,10 @@ export class DepositFollower {
         requireEqual("hash of an event", computeHash(event.body), event.leaf.subarray(1));
       }
     }
-    return selected;
+    return { events: selected, commitTime };
   }
 
-  *#readSends(reader: Reader, height: bigint): Generator<Deposit> {
+  *#readSends(reader: Reader, height: bigint): Generator<UntimedDeposit> {
     for (let remainingCount = reader.readUint(); remainingCount > 0n; remainingCount--) {
       const transactionId = hex.encode(reader.readHash());
       const payment = this.#readOwnPayment(reader, this.#ledger.id);
@@ -208,7 +264,7 @@ export class DepositFollower {
     }
   }
 
-  *#readCredits(reader: Reader, height: bigint): Generator<Deposit> {
+  *#readCredits(reader: Reader, height: bigint): Generator<UntimedDeposit> {
     const { streamId, firstSequence, packetCount, encoded } = readBatchHeader(reader);
     reader.readUint(); // proof_height
     reader.readFixed(ADDRESS_SIZE); // fee_receiver
@@ -243,7 +299,7 @@ export class DepositFollower {
     return `${this.#ledger.id}:${hex.encode(computeHash(batchHeader).subarray(0, BATCH_DIGEST_SIZE))}:${packetIndex}`;
   }
 
-  #convertPayment(id: string, { sender, denom, amount, memo, channelId, sequence }: ProvenPayment, height: bigint): Deposit {
+  #convertPayment(id: string, { sender, denom, amount, memo, channelId, sequence }: ProvenPayment, height: bigint): UntimedDeposit {
     if (channelId === undefined) return { id, height, sender, denom, amount, memo };
     const ownPrefix = `${this.#ledger.id}/`;
     const localDenom = denom.startsWith(ownPrefix) ? denom.slice(ownPrefix.length) : `${this.#counterparty.id}/${denom}`;
@@ -251,22 +307,21 @@ export class DepositFollower {
   }
 }
 
-/** Both heights are inclusive. */
-interface HeightRange {
-  firstHeight: bigint;
-  lastHeight: bigint;
+function appendDeposits(page: PageContents, deposits: UntimedDeposit[], commitTime: number): void {
+  for (const deposit of deposits) page.deposits.push({ ...deposit, time: new Date(commitTime) });
 }
 
-/** Reports whether every endpoint has pruned a block, or has it without a trailer. No retry changes that. */
-function isHistoryMissing({ errors }: UnavailableError): boolean {
-  return errors.length > 0 && errors.every(isMissingBlock);
+function keepUnavailable(error: unknown): UnavailableError {
+  if (!(error instanceof UnavailableError)) throw error;
+  return error;
 }
 
+/** Reports whether an endpoint has pruned a block, or has it without a trailer. */
 function isMissingBlock(failure: unknown): boolean {
   return /out_of_range|version 1/.test(String(failure)) && !hasCause(failure, UpstreamFailedError);
 }
 
-/** Reports whether each of endpointCount endpoints lacks a block, or has it from before the network file's validator set. */
-function needsEarlierSet({ errors }: UnavailableError, endpointCount: number): boolean {
-  return errors.length === endpointCount && errors.every((failure: Error) => isMissingBlock(failure) || failure.cause instanceof UntrustedSetError);
+/** Reports whether an endpoint lacks a block, or has it from before the network file's validator set. */
+function isUnprovable(failure: Error): boolean {
+  return isMissingBlock(failure) || failure.cause instanceof UntrustedSetError;
 }

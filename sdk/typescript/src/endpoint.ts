@@ -1,8 +1,9 @@
 // The unverified requests to one gateway or validator.
 
 import { base64 } from "@scure/base";
+import type { ArchiveLocation } from "./archive-files.ts";
 import { MAX_HEADER_SIZE } from "./codec.ts";
-import { separateCredentials } from "./credentials.ts";
+import { bindCredentials } from "./credentials.ts";
 import { LagError, OverloadError, UnknownFieldError } from "./errors.ts";
 import { NoSocketError, type Update, WalletSocket, type WebSocketClass } from "./socket.ts";
 import { PARAMETERS_KEY } from "./state.ts";
@@ -56,14 +57,10 @@ export class Endpoint {
   #ping?: { startTime: number; hasResponded: Promise<boolean> };
 
   constructor(url: string, party: Party, transports: Transports) {
-    const { baseUrl, authorization } = separateCredentials(url);
-    this.url = baseUrl;
+    ({ url: this.url, fetch: this.#fetch } = bindCredentials(url, transports.fetch));
     this.#socketUrl = url;
     this.party = party;
     this.isGateway = party.isOperator;
-    const { fetch: send } = transports;
-    // Every request of this client has its headers in a plain object.
-    this.#fetch = authorization ? (input, init) => send(input, { ...init, headers: { ...(init?.headers as Record<string, string>), Authorization: authorization } }) : send;
     this.#WebSocket = this.isGateway ? transports.WebSocket : undefined;
   }
 
@@ -81,9 +78,16 @@ export class Endpoint {
     this.rank = -++rankChangeCount;
   }
 
+  #getLedgerUrl(ledgerId: string): string {
+    return this.isGateway ? `${this.url}/${ledgerId}` : this.url;
+  }
+
+  locateArchive(ledgerId: string): ArchiveLocation {
+    return { url: `${this.#getLedgerUrl(ledgerId)}/archive`, fetch: this.#fetch };
+  }
+
   callLedger(ledgerId: string, method: string, request: Fields, options: Omit<RequestOptions, "fetch"> = {}): Promise<Fields> {
-    const baseUrl = this.isGateway ? `${this.url}/${ledgerId}` : this.url;
-    return callUnary(`${baseUrl}/proofrelay.v1.LedgerService/${method}`, request, { ...options, fetch: this.#fetch });
+    return callUnary(`${this.#getLedgerUrl(ledgerId)}/proofrelay.v1.LedgerService/${method}`, request, { ...options, fetch: this.#fetch });
   }
 
   callGateway(method: string, request: Fields, signal?: AbortSignal, maxSize?: number): Promise<Fields> {

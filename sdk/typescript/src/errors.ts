@@ -16,7 +16,15 @@ export class UnavailableError extends AggregateError {
   override name = "UnavailableError";
 }
 
-/** The endpoints no longer retain the blocks that would prove the outcome of a transaction. It may have paid. */
+/** No endpoint or archive serves a valid copy of a block now. Followers and waits retry. */
+export class ArchiveUnavailableError extends UnavailableError {
+  override name = "ArchiveUnavailableError";
+}
+
+/** An archive says that it lacks a file or a block, which is no sign of a fault. */
+export class MissingDataError extends Error {}
+
+/** Nobody retains the blocks from before protocol version 4 that would prove the outcome of a transaction. It may have paid. */
 export class HistoryPrunedError extends Error {
   override name = "HistoryPrunedError";
 }

@@ -23,6 +23,5 @@ export async function verifyBlockEvents(ledger: Ledger, endpoint: Endpoint, bloc
     return { index, kind: leaf[0], leaf, body };
   });
   requireEqual("events_root", computeMerkleRoot(events.map(({ leaf }) => leaf)), header.trailer.eventsRoot);
-  await ledger.authenticateHeader(endpoint, header, signal);
-  return { header, events };
+  return { header, events, commitTime: await ledger.authenticateHeader(endpoint, header, signal) };
 }

@@ -2,14 +2,14 @@
 
 import { concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
-import { computeHash, decodeWhole, encodeBytes, MAX_HEADER_SIZE, PUBLIC_KEY_SIZE, type Reader, requireEqual, requireValid } from "./codec.ts";
+import { computeHash, decodeWhole, encodeBytes, MAX_HEADER_SIZE, type Reader, requireEqual, requireValid } from "./codec.ts";
 import { isValidSignature } from "./keys.ts";
 import { Memo } from "./memo.ts";
 import { computeMerkleRoot, hashChildren, hashLeaf, MAX_PATH_LENGTH } from "./merkle.ts";
 import { computeChainId, type LedgerConfig } from "./network.ts";
 import { encodeBytesField, encodeFixed64Field, encodeIntegerField, encodeMessageField, Message } from "./protobuf.ts";
 import { parseBytes } from "./transport.ts";
-import { isValidSet, MAX_VALIDATORS, type Validator, ValidatorSet } from "./validators.ts";
+import { isValidSet, readValidators, type Validator, ValidatorSet } from "./validators.ts";
 
 const HEADER = { version: 1, chainId: 2, height: 3, time: 4, lastBlockId: 5, dataHash: 7, validatorsHash: 8, nextValidatorsHash: 9 };
 const HEADER_BYTES_FIELDS = [6, 7, 8, 9, 10, 11, 12, 13, 14];
@@ -66,7 +66,6 @@ export function decodeHeader(encoded: Uint8Array): Header {
     const consensus = new Message(reader.readBytes());
     const commit = new Message(reader.readBytes());
     const fromTrailer = reader.remaining;
-    const readValidator = () => ({ publicKey: hex.encode(reader.readFixed(PUBLIC_KEY_SIZE)), power: reader.readUint() });
     return {
       encoded,
       height: consensus.getInteger(HEADER.height),
@@ -78,7 +77,7 @@ export function decodeHeader(encoded: Uint8Array): Header {
       encodedTrailer: fromTrailer.subarray(0, fromTrailer.length - reader.remaining.length),
       trailerPath: reader.readList(MAX_PATH_LENGTH, () => reader.readHash()),
       encodedNextValidators: reader.remaining,
-      nextValidators: reader.readList(MAX_VALIDATORS, readValidator),
+      nextValidators: readValidators(reader),
     };
   });
 }
@@ -126,25 +125,41 @@ export function getParentHash({ consensus }: Header): Uint8Array {
   return new Message(consensus.getBytes(HEADER.lastBlockId)).getBytes(1);
 }
 
+/** Returns the commit time of the previous block, in Unix milliseconds. Unlike the votes, the block hash covers it. */
+export function getConsensusTime({ consensus }: Header): number {
+  return decodeTimestamp(consensus.getBytes(HEADER.time));
+}
+
 /** Returns the median time of the votes of a verified header, in Unix milliseconds. */
-export function getCommitTime({ commit }: Header): number {
-  const time = commitTimes.get(commit) ?? computeCommitTime(commit);
-  commitTimes.set(commit, time);
+export function getCommitTime(header: Header): number {
+  const time = commitTimes.get(header.commit) ?? computeCommitTime(header.commit) ?? getConsensusTime(header);
+  commitTimes.set(header.commit, time);
   return time;
 }
 
-function computeCommitTime(commit: Message): number {
+function decodeTimestamp(encoded: Uint8Array): number {
+  const timestamp = new Message(encoded);
+  return Number(timestamp.getInteger(TIMESTAMP.seconds)) * 1e3 + Number(timestamp.getInteger(TIMESTAMP.nanoseconds)) / 1e6;
+}
+
+function computeCommitTime(commit: Message): number | undefined {
   const times = commit
     .listBytes(COMMIT.signatures)
     .map((entry) => new Message(entry))
     .filter((entry) => entry.getInteger(COMMIT_SIGNATURE.flag) === FLAG_PRESENT)
-    .map((entry) => new Message(entry.getBytes(COMMIT_SIGNATURE.timestamp)))
-    .map((timestamp) => Number(timestamp.getInteger(TIMESTAMP.seconds)) * 1e3 + Number(timestamp.getInteger(TIMESTAMP.nanoseconds)) / 1e6);
+    .map((entry) => decodeTimestamp(entry.getBytes(COMMIT_SIGNATURE.timestamp)));
   return times.toSorted((first, second) => first - second)[times.length >> 1];
 }
 
 /** Throws unless more than two thirds of signers finalized header on ledger. Returns the public keys that voted. */
 export function verifyHeader(header: Header, ledger: LedgerConfig, signers: ValidatorSet): string[] {
+  verifyContent(header, ledger);
+  requireValid(header.validatorsHash === signers.hash, `validators_hash is ${header.validatorsHash}, expected ${signers.hash}`);
+  return verifyCommit(header, signers);
+}
+
+/** Is verifyHeader without the votes: it checks that the block hash binds every other part of header. */
+export function verifyContent(header: Header, ledger: LedgerConfig): void {
   const { consensus, commit, trailer, height } = header;
   if (trailer) {
     requireEqual("network_id", trailer.networkId, hex.decode(ledger.networkId));
@@ -156,17 +171,15 @@ export function verifyHeader(header: Header, ledger: LedgerConfig, signers: Vali
   requireEqual("chain_id", consensus.getBytes(HEADER.chainId), utf8ToBytes(computeChainId(ledger)));
   requireValid(commit.getInteger(COMMIT.height) === height, `commit is not of height ${height}`);
   requireEqual("block_id.hash", new Message(commit.getBytes(COMMIT.blockId)).getBytes(1), computeBlockHash(header));
-  requireValid(header.validatorsHash === signers.hash, `validators_hash is ${header.validatorsHash}, expected ${signers.hash}`);
 
   const dataHash = header.trailerPath.reduce((node, sibling) => hashChildren(sibling, node), hashLeaf(computeHash(header.encodedTrailer)));
   requireEqual("data_hash", consensus.getBytes(HEADER.dataHash), dataHash);
   const { nextValidators, nextValidatorsHash } = header;
   const isNextSetValid =
-    nextValidatorsHash === signers.hash
+    nextValidatorsHash === header.validatorsHash
       ? nextValidators.length === 0
       : isValidSet(nextValidators) && new ValidatorSet(nextValidators).hash === nextValidatorsHash;
   requireValid(isNextSetValid, "next_validators does not match next_validators_hash");
-  return verifyCommit(header, signers);
 }
 
 function verifyCommit({ consensus, commit, height }: Header, signers: ValidatorSet): string[] {

@@ -7,7 +7,7 @@ import { ADDRESS_SIZE, computeHash, SIGNATURE_SIZE } from "./codec.ts";
 import { RejectionError, sanitizeText } from "./errors.ts";
 import { describeKey, nodeCrypto } from "./node-crypto.ts";
 
-const SEED_SIZE = 32;
+export const SEED_SIZE = 32;
 
 /** An Ed25519 key. It can stay in WebCrypto or in a hardware wallet. */
 export interface Signer {

@@ -4,16 +4,20 @@
 //     endpoints lie, but anyone with the keys of a retired set passes it, at any height.
 //  2. A quorum of endpoints names the current set, and more than a third of that set is among the signers. Failing
 //     that, a quorum must serve the same block, or a later one whose parent hashes lead to it.
+//
+// A past header that the current set did not sign is trusted instead if a trusted header's accumulator has it. See history.ts.
 
 import { base64, hex } from "@scure/base";
+import type { ArchiveLocation } from "./archive-files.ts";
 import { type RetryOptions, retryQuery } from "./backoff.ts";
 import { BlockHashes } from "./block-hash.ts";
 import { computeHash, requireValid } from "./codec.ts";
 import { type Endpoint, findTip } from "./endpoint.ts";
 import type { Answer, EndpointPool } from "./endpoints.ts";
-import { isCertainOverload, LagError, UnavailableError } from "./errors.ts";
+import { isCertainOverload, LagError, UnavailableError, UntrustedSetError } from "./errors.ts";
 import { parseFeeClass } from "./fee.ts";
-import { computeBlockHash, decodeHeader, getCommitTime, parseTrustedHeader, type TrustedHeader, verifyHeader } from "./header.ts";
+import { computeBlockHash, decodeHeader, getCommitTime, type Header, parseTrustedHeader, type TrustedHeader, verifyHeader } from "./header.ts";
+import { History, isAvailable } from "./history.ts";
 import { Memo } from "./memo.ts";
 import { getNextSlotTime, type LedgerCheckpoint, type LedgerConfig } from "./network.ts";
 import { type Operators, parseTip } from "./operators.ts";
@@ -51,6 +55,7 @@ export class Ledger {
   /** Is set if one gateway can relay a quorum of operators. */
   readonly operators?: Operators;
   readonly sequencedWaits: SequencedWaits;
+  readonly history: History;
   readonly payments = new PaymentFinder(this);
   /** The latest proven list. Denoms are only appended, so its names stay valid. */
   denoms: Denom[] = [];
@@ -63,7 +68,7 @@ export class Ledger {
   /** The signers of recently verified headers, by the hash of all their bytes. Concurrent calls get the same few headers. */
   readonly #votersByHash = new Memo<string[]>(MAX_CACHED_HEADERS);
   /** The same for the results of parseTrustedHeader, which then need no hashing. */
-  readonly #votersByHeader = new WeakMap<TrustedHeader, string[]>();
+  readonly #votersByHeader = new WeakMap<Header, string[]>();
   /** The height of the latest tip that was used for signing. */
   #signingHeight = 0n;
   #verifiedHeight = 0n;
@@ -72,11 +77,12 @@ export class Ledger {
   /** The latest endpoint whose header passed the first step, unless it has failed to give a tip since. */
   #reachableEndpoint?: Endpoint;
 
-  constructor(config: LedgerConfig, pool: EndpointPool, operators?: Operators) {
+  constructor(config: LedgerConfig, pool: EndpointPool, operators?: Operators, mirrors: ArchiveLocation[] = []) {
     this.id = config.id;
     this.config = config;
     this.pool = pool;
     this.sequencedWaits = new SequencedWaits(config.id, pool);
+    this.history = new History(this, mirrors);
     this.#sets = new KnownSets(config);
     this.#setDownloader = new SetDownloader(this.#sets);
     this.#blockHashes = new BlockHashes(config.id, pool);
@@ -95,7 +101,7 @@ export class Ledger {
   }
 
   /** Checks the first step, and returns the signers. */
-  async verifySignatures(endpoint: Endpoint, header: TrustedHeader, signal?: AbortSignal): Promise<string[]> {
+  async verifySignatures(endpoint: Endpoint, header: Header, signal?: AbortSignal): Promise<string[]> {
     const signers = await this.#setDownloader.resolveSet(endpoint, header.validatorsHash, signal);
     const voters = this.#votersByHeader.get(header) ?? this.#votersByHash.getOrCompute(hex.encode(computeHash(header.encoded)), () => verifyHeader(header, this.config, signers));
     this.#votersByHeader.set(header, voters);
@@ -104,13 +110,41 @@ export class Ledger {
     return voters;
   }
 
-  /** Checks both steps. Unknown set changes are downloaded from endpoint, which supplied header. */
-  async authenticateHeader(endpoint: Endpoint, header: TrustedHeader, signal?: AbortSignal): Promise<void> {
+  /**
+   * Throws unless the ledger has finalized header, which may be of any age, and returns its commit time in Unix milliseconds.
+   * Unknown set changes are downloaded from endpoint, which supplied header.
+   */
+  async authenticateHeader(endpoint: Endpoint, header: TrustedHeader, signal?: AbortSignal): Promise<number> {
+    try {
+      await this.#authenticateSigned(endpoint, header, true, signal);
+      return getCommitTime(header);
+    } catch (error) {
+      if (!(error instanceof UntrustedSetError)) throw error;
+      const anchor = await this.history.getAnchor(header.height + 1n, signal).catch(() => undefined);
+      if (!anchor || header.height >= anchor.header.height) throw error;
+      await this.history.verifyHeader(header, signal).catch(async (archiveError: unknown) => {
+        throw (await this.history.mayBePruned(archiveError, header.height, signal)) ? error : archiveError;
+      });
+      return this.history.readCommitTime(header, signal);
+    }
+  }
+
+  /** Reports whether the votes of a header from an archive pass both steps. */
+  async hasTrustedCommit(header: Header, signal?: AbortSignal): Promise<boolean> {
+    const endpoint = this.#reachableEndpoint ?? this.pool.listEndpoints()[0];
+    return this.#authenticateSigned(endpoint, header, false, signal).then(() => true, () => false);
+  }
+
+  /** Checks both steps. With mayUseAnchor, the accumulator can replace the quorum that confirms a block of a retired set. */
+  async #authenticateSigned(endpoint: Endpoint, header: Header, mayUseAnchor: boolean, signal?: AbortSignal): Promise<void> {
     const voters = await this.verifySignatures(endpoint, header, signal);
     if (!(await this.includesHonestValidator(endpoint, voters, signal))) {
       const { height: confirmedHeight } = await this.confirmCurrentSet(signal);
-      const blockHash = await this.#blockHashes.confirmHash(endpoint, header.height, confirmedHeight, signal);
-      requireValid(blockHash === hex.encode(computeBlockHash(header)), `a retired set of ${this.id} forged block ${header.height}`);
+      const isPast = mayUseAnchor && header.height < confirmedHeight;
+      if (!isPast || (await this.history.isBeforeAccumulator(header.height, signal)) || !(await isAvailable(this.history.verifyHeader(header, signal)))) {
+        const blockHash = await this.#blockHashes.confirmHash(endpoint, header.height, confirmedHeight, signal);
+        requireValid(blockHash === hex.encode(computeBlockHash(header)), `a retired set of ${this.id} forged block ${header.height}`);
+      }
     }
     if (header.height <= this.#verifiedHeight) return;
     this.#verifiedHeight = header.height;
@@ -326,11 +360,11 @@ export class Ledger {
     return this.#queryState(buildSequenceKey(address), (root, value, proof) => verifySequence(root, address, value, proof), signal);
   }
 
-  /** Reports whether the state has an entry of key. */
-  hasStateEntry(key: Uint8Array, signal?: AbortSignal): Promise<{ height: bigint; value: boolean }> {
+  /** Returns the value of key in the latest state, which is undefined without an entry. */
+  getStateEntry(key: Uint8Array, signal?: AbortSignal): Promise<{ height: bigint; header: TrustedHeader; value: Uint8Array | undefined }> {
     const verifyValue = (root: Uint8Array, value: Uint8Array, proof: Uint8Array) => {
       verifyOptionalEntry(root, { key, value }, proof);
-      return value.length > 0;
+      return value.length > 0 ? value : undefined;
     };
     return this.#queryState(key, verifyValue, signal);
   }
@@ -362,7 +396,7 @@ export class Ledger {
       const response = await request(endpoint, minHeight, requestSignal);
       const header = parseTrustedHeader(response.header);
       const value = verifyValue(header, response);
-      await this.authenticateHeader(endpoint, header, requestSignal);
+      await this.#authenticateSigned(endpoint, header, false, requestSignal);
       return { height: header.height, value, header, feeClass: parseFeeClass(response.feeClass) };
     };
     const startTime = Date.now();

@@ -7,16 +7,17 @@ import type { Endpoint } from "./endpoint.ts";
 import type { Answer } from "./endpoints.ts";
 import { InvalidProofError, isOutOfRange, LagError, UnavailableError, UntrustedSetError } from "./errors.ts";
 import { MAX_EVENTS_SIZE, verifyBlockEvents } from "./events.ts";
-import { getCommitTime, parseTrustedHeader } from "./header.ts";
+import { parseTrustedHeader } from "./header.ts";
+import { type HeightRange, HistorySearch } from "./history-search.ts";
 import { isValidSignature, parseAddress } from "./keys.ts";
 import type { Ledger } from "./ledger.ts";
 import { HEADER_SLOTS, type Update } from "./socket.ts";
 import { buildCommitmentKey } from "./state.ts";
 import { hasReached, isNewer, type State, type Status } from "./status.ts";
 import type { SignedTransaction } from "./transaction.ts";
-import { type PacketLocation, readTransferProof } from "./transfer-proof.ts";
+import { type PacketLocation, readTransferProof, setDeclineTime } from "./transfer-proof.ts";
 import { type Fields, parseBytes, parseFields, parseList, parseUint } from "./transport.ts";
-import { findInclusion, queryOutcome } from "./validator-lookup.ts";
+import { describeInclusion, type Inclusion, queryOutcome } from "./validator-lookup.ts";
 import { MAX_VALIDATORS } from "./validators.ts";
 
 const MAX_SEARCHED_RANGES = 4096;
@@ -37,12 +38,19 @@ export class Lookup {
   accountSequence = 0n;
   /** Whether an endpoint has reported on the transaction with a header from before the network file's validator set. */
   hasUntrustedHeader = false;
+  /** The height of the block that included the transaction, if its payment record is proven. */
+  recordedHeight?: bigint;
   /** The heights that can execute the transaction. They are known only from bytes that hash to id. */
-  #window?: { firstHeight: bigint; lastHeight: bigint };
+  #window?: HeightRange;
   /** The account sequence of the transaction, until it is known to be used. */
   #sequence: SignedTransaction["sequence"];
   /** Set once the inclusion is proven, so that polling does not need its block again. */
-  #inclusion?: { status: Status; location?: PacketLocation };
+  #inclusion?: Inclusion;
+  readonly #search: HistorySearch;
+  /** The height at which the transfer is proven to be settled. */
+  #settledHeight?: bigint;
+  /** Whether the latest query found that the missing blocks precede protocol version 4, and that no mirror has them. */
+  #mayBePruned = false;
   /** Whether the latest answer of each endpoint said that pruning prevents a further state. */
   readonly #pruningClaims = new Map<Endpoint, boolean>();
   /** The endpoints whose latest answer did not cover every height that can have executed the transaction. */
@@ -56,14 +64,20 @@ export class Lookup {
     this.source = source;
     this.destination = destination;
     this.id = typeof transaction === "string" ? transaction : transaction.id;
+    this.#search = new HistorySearch(source, this.id);
     if (typeof transaction !== "string") {
       this.#window = { firstHeight: transaction.firstValidHeight, lastHeight: transaction.validUntilHeight };
       this.#sequence = transaction.sequence;
     }
   }
 
-  /** Whether a quorum, and no other one, says that no final state can be proven any more. An endpoint that has failed may retain the blocks. */
+  /** Whether no final state can be proven any more. */
   get isHistoryPruned(): boolean {
+    return this.#mayBePruned && this.#isPrunedAtEndpoints;
+  }
+
+  /** Whether a quorum, and no other one, says that it lacks the deciding blocks. An endpoint that has failed may retain them. */
+  get #isPrunedAtEndpoints(): boolean {
     const claims = [...this.#pruningClaims].map(([endpoint, value]) => ({ endpoint, value }));
     const hasQuorum = (isPruned: boolean) => this.source.pool.isQuorum(claims.filter(({ value }) => value === isPruned));
     return hasQuorum(true) && !hasQuorum(false) && claims.length === this.source.pool.listEndpoints().length;
@@ -71,12 +85,16 @@ export class Lookup {
 
   /** Whether the transaction's account sequence, if any, is used, and no quorum has searched every block that can have executed it. */
   get mayHaveExecuted(): boolean {
-    return !this.#sequence && !this.#isUnprunedQuorum([...this.#pruningClaims].map(([endpoint, value]) => ({ endpoint, value })));
+    return !this.#sequence && !this.#hasCompleteSearch;
+  }
+
+  get #hasCompleteSearch(): boolean {
+    return this.#isUnprunedQuorum([...this.#pruningClaims].map(([endpoint, value]) => ({ endpoint, value })));
   }
 
   /**
    * Reports whether the transfer of includedHeight is proven to be settled, and every endpoint says that it lacks blocks
-   * that may have settled it. Each endpoint is then past the settlement, so a later query finds that if it is retained.
+   * that may have settled it. Each endpoint is then past the settlement, so a later query finds that if an endpoint or an archive has it.
    */
   async maySettlementBePruned(includedHeight: bigint, signal: AbortSignal): Promise<boolean> {
     const { source } = this;
@@ -86,10 +104,16 @@ export class Lookup {
     for (const endpoint of endpoints) {
       if ((await endpoint.getEarliestHeight(source.id, signal).catch(() => 0n)) <= includedHeight + 1n) return false;
     }
-    // The source deletes the commitment of a batch once all its packets are settled.
-    const { height, value: hasCommitment } = await source.hasStateEntry(buildCommitmentKey(location), signal);
-    if (hasCommitment) return false;
+    const height = await this.#findSettledHeight(location, signal);
+    if (!height) return false;
     return (await Promise.all(endpoints.map((endpoint) => endpoint.waitForHeight(source.id, height, signal).catch(() => false)))).every(Boolean);
+  }
+
+  /** The source deletes the commitment of a batch once all its packets are settled. */
+  async #findSettledHeight(location: PacketLocation, signal?: AbortSignal): Promise<bigint | undefined> {
+    if (this.#settledHeight) return this.#settledHeight;
+    const { height, value: commitment } = await this.source.getStateEntry(buildCommitmentKey(location), signal);
+    return (this.#settledHeight = commitment ? undefined : height);
   }
 
   /** The account sequence of the transaction, until it is known to be used. */
@@ -112,8 +136,46 @@ export class Lookup {
     return { ledgerId: this.source.id, id: this.id, ...window };
   }
 
-  /** Returns the most advanced status that several endpoints prove. */
+  /** Returns the most advanced status that several endpoints prove, or an archive if they lack the blocks. */
   async getStatus(signal?: AbortSignal): Promise<Status> {
+    const status = await this.#queryIndexes(signal);
+    const lacksBlocks = (this.#incompleteEndpoints.size > 0 || [...this.#pruningClaims.values()].includes(true)) && !this.#hasCompleteSearch;
+    if (hasReached(status.state) || !(lacksBlocks || this.#settledHeight)) return status;
+    this.#mayBePruned = false;
+    try {
+      const archived = await this.#searchArchives(signal);
+      return archived && isNewer(archived, status) ? archived : status;
+    } catch (error) {
+      if (!(error instanceof UnavailableError)) throw error;
+      this.#mayBePruned = await this.source.history.mayBePruned(error, this.#search.height, signal);
+      const known = this.#inclusion && isNewer(this.#inclusion.status, status) ? this.#inclusion.status : status;
+      // A wait takes a state without progress for a pruned settlement, so a block that may return must be an error.
+      if (!this.#mayBePruned && (this.#settledHeight || (!known.included && this.#isPrunedAtEndpoints))) throw error;
+      return known;
+    }
+  }
+
+  /** Returns what the blocks of the window and those up to the settlement show, if anything. */
+  async #searchArchives(signal?: AbortSignal): Promise<Status | undefined> {
+    const { source, recordedHeight } = this;
+    if (!this.#inclusion) {
+      const range = recordedHeight ? { firstHeight: recordedHeight, lastHeight: recordedHeight } : this.#window;
+      if (!range) {
+        this.#mayBePruned = await source.history.isBeforeAccumulator(1n, signal);
+        return undefined;
+      }
+      const found = await this.#search.scanWindow(range, { sourceId: source.id, destinationId: this.destination.id }, signal);
+      if (typeof found !== "object") return found && !recordedHeight ? { id: this.id, state: "not_included" } : undefined;
+      this.#inclusion = found;
+      this.includedTime = found.commitTime;
+    }
+    const { status, location } = this.#inclusion;
+    const lastHeight = location && (await this.#findSettledHeight(location, signal));
+    if (!location || !lastHeight || !status.included) return status;
+    return { ...status, ...(await this.#search.scanSettlements(location, { firstHeight: status.included.height + 1n, lastHeight }, signal)) };
+  }
+
+  async #queryIndexes(signal?: AbortSignal): Promise<Status> {
     const queriedWindow = this.#window;
     const status = await this.#queryEndpoints(signal);
     if (this.#inclusion || hasReached(status.state, "saved")) return status;
@@ -144,7 +206,7 @@ export class Lookup {
     });
     if (!answer) return this.queryValidators(signal);
     const { status, hasQuorum } = answer;
-    if (!hasValidators || hasReached(status.state, "saved") || hasQuorum || (this.isHistoryPruned && !this.#inclusion)) return status;
+    if (!hasValidators || hasReached(status.state, "saved") || hasQuorum || (this.#isPrunedAtEndpoints && !this.#inclusion)) return status;
     const hasPruningClaim = status.state === "unknown" && [...this.#pruningClaims.values()].includes(true);
     const confirmed = await this.queryValidators(signal).catch((error: unknown) => {
       if (!(error instanceof UnavailableError) || hasPruningClaim) throw error;
@@ -201,14 +263,12 @@ export class Lookup {
       const lacksWindow = window && parseUint(response.firstHeight) > window.firstHeight && parseUint(response.lastHeight) >= window.lastHeight;
       this.#pruningClaims.set(validator, !response.block && !!lacksWindow);
       if (response.block) {
-        const { header, events } = await verifyBlockEvents(source, validator, parseFields(response.block), requestSignal).catch((error: unknown) =>
+        const { header, events, commitTime } = await verifyBlockEvents(source, validator, parseFields(response.block), requestSignal).catch((error: unknown) =>
           this.#recordFailure(validator, error),
         );
-        const { location, ...details } = findInclusion(events, id, { sourceId: source.id, destinationId: destination.id });
-        const status: Status = { id, state: location ? "saved" : "executed", included: { ledgerId: source.id, height: header.height }, ...details };
-        this.#inclusion = { status, location };
-        this.includedTime = getCommitTime(header);
-        return status.state;
+        this.#inclusion = describeInclusion(events, id, header.height, { sourceId: source.id, destinationId: destination.id });
+        this.includedTime = commitTime;
+        return this.#inclusion.status.state;
       }
       this.#recordSearch(validator, response.searchedRanges, verifiedHeight);
       if (!response.nonInclusion) return response.pooled ? "pending" : "unknown";
@@ -280,10 +340,13 @@ export class Lookup {
       const route = { sourceId: source.id, destinationId: destination.id, destinationIntervalMs: destination.config.blockIntervalMs };
       const { status, headers, location } = readTransferProof(concatBytes(parseBytes(update.proof), parseBytes(update.declineProof)), route, update[HEADER_SLOTS]);
       requireValid(status.id === id, `proof is of transaction ${status.id}, expected ${id}`);
+      const commitTimes: number[] = [];
       for (const { ledgerId, header } of headers) {
-        await (ledgerId === source.id ? source : destination).authenticateHeader(gateway, header, signal);
+        const commitTime = await (ledgerId === source.id ? source : destination).authenticateHeader(gateway, header, signal);
+        if (ledgerId === destination.id) setDeclineTime(status, header.height, commitTime, route.destinationIntervalMs);
+        commitTimes.push(commitTime);
       }
-      this.includedTime = getCommitTime(headers[0].header);
+      this.includedTime = commitTimes[0];
       if (location) this.#inclusion ??= { status: { id, state: "saved", included: status.included, payment: status.payment }, location };
       return status;
     }

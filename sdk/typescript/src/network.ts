@@ -6,6 +6,7 @@ import { parse, TomlError } from "smol-toml";
 import { computeHash, encodeString } from "./codec.ts";
 import { separateCredentials } from "./credentials.ts";
 import { RejectionError, sanitizeText } from "./errors.ts";
+import { formatAddress, parseAddress } from "./keys.ts";
 import { isValidSet, type Validator } from "./validators.ts";
 
 const MILLISECONDS_PER_UNIT: Record<string, number> = { ms: 1, s: 1000, m: 60_000, h: 3_600_000 };
@@ -45,6 +46,8 @@ export interface LedgerConfig {
   blockIntervalMs: number;
   /** Base URLs of validators. They are not trusted. */
   endpoints: string[];
+  /** URLs of mirrors of the ledger's archive. They are not trusted. */
+  archives?: string[];
   /** The set that is trusted at first. */
   validators: Validator[];
   /** A later set that is trusted too. See importCheckpoint. */
@@ -129,7 +132,7 @@ function parseLedger(table: Table) {
   const checkpoint = table.checkpoint === undefined ? undefined : parseCheckpoint(table.checkpoint as Table);
   const denoms = parseList<Table>("denoms", table.denoms).filter(({ minimum_fee: fee }) => /^\d+$/.test(String(fee)));
   const minimumFees = new Map(denoms.map(({ name, minimum_fee: fee }) => [String(name), BigInt(String(fee))]));
-  return { id, blockIntervalMs, endpoints: parseUrls("endpoints", table.endpoints), validators, minimumFees, ...(checkpoint && { checkpoint }) };
+  return { id, blockIntervalMs, endpoints: parseUrls("endpoints", table.endpoints), archives: parseUrls("archives", table.archives), validators, minimumFees, ...(checkpoint && { checkpoint }) };
 }
 
 function parseValidators(value: unknown): Validator[] {
@@ -174,6 +177,13 @@ export function selectRoute<Ledger extends { id: string }>([first, second]: Ledg
   if (ledgerId === first.id) return [first, second];
   if (ledgerId === second.id) return [second, first];
   throw new RejectionError("wrong_ledger", `ledger is "${sanitizeText(ledgerId)}", expected ${first.id} or ${second.id}`);
+}
+
+/** Returns the ledger and the lowercase form of an address of network. Otherwise it throws a RejectionError that names the cause. */
+export function validateAddress({ ledgers }: Network, text: string): { ledgerId: string; address: string } {
+  const { ledgerId, address } = parseAddress(text);
+  selectRoute(ledgers, ledgerId);
+  return { ledgerId, address: formatAddress(ledgerId, address) };
 }
 
 export function computeChainId({ id, networkId, genesisVersion }: LedgerConfig): string {

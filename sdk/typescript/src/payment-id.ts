@@ -5,10 +5,10 @@ import { hex } from "@scure/base";
 import { ADDRESS_SIZE, computeHash, type Reader } from "./codec.ts";
 import { RejectionError } from "./errors.ts";
 import { formatAddress } from "./keys.ts";
+import { OPERATION } from "./operation.ts";
 import type { ProvenCancel, ProvenPayment, Status } from "./status.ts";
 
 export const PAYMENT_ID_SIZE = 16;
-export const OPERATION_CANCEL = 6;
 const CONTENT_FIELDS = ["receiver", "denom", "amount", "memo", "channelId"] as const;
 
 /** What two transactions must share to be the same payment. A send has no channelId. */
@@ -44,7 +44,7 @@ export function isPaymentIdClaim(code: unknown): boolean {
 export function readPaymentRecord(reader: Reader, ledgerId: string): PaymentRecord {
   const sender = formatAddress(ledgerId, reader.readFixed(ADDRESS_SIZE));
   const record = { sender, paymentId: hex.encode(reader.readFixed(PAYMENT_ID_SIZE)), transactionId: hex.encode(reader.readHash()) };
-  return reader.readByte() === OPERATION_CANCEL ? { ...record, cancel: { sender, feeDenom: reader.readString(), fee: reader.readAmount() } } : record;
+  return reader.readByte() === OPERATION.cancelPayment ? { ...record, cancel: { sender, feeDenom: reader.readString(), fee: reader.readAmount() } } : record;
 }
 
 /** Completes the status of the transaction that record names. */

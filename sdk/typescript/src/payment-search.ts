@@ -2,7 +2,7 @@
 //
 //  1. Validators sign which IDs are used. An ID is unused once more than a third of the current voting power has signed
 //     that at the query's height or later.
-//  2. A claim that an ID is used names a height, and is only a hint. Any endpoint with that block can prove it with the
+//  2. A claim that an ID is used names a height, and is only a hint. Any endpoint or archive with that block can prove it with the
 //     event payments_recorded, which names the transaction.
 //
 // An ID without either result stays undetermined, and the search asks the next endpoint. So a false claim decides nothing.
@@ -29,7 +29,7 @@ const MAX_EVENT_ELEMENTS = 1024;
 const LOOKUP_WAIT_MS = 2000;
 
 /** The proven record of the transaction that used an ID, or the height up to which a quorum attests that none has. */
-export type Finding = PaymentRecord | { unusedHeight: bigint };
+export type Finding = (PaymentRecord & { height: bigint }) | { unusedHeight: bigint };
 
 export class PaymentSearch {
   readonly #ledger: Ledger;
@@ -54,9 +54,11 @@ export class PaymentSearch {
     const { pool } = this.#ledger;
     const send = (endpoint: Endpoint, requestSignal: AbortSignal) => this.#askEndpoint(endpoint, requestSignal);
     const selectResult = () => this.#isComplete() || undefined;
-    await pool.runQuery({ goal: "proved or attested a payment ID", initialCount: 1, send, selectResult, signal }).catch((error: unknown) => {
+    await pool.runQuery({ goal: "proved or attested a payment ID", initialCount: 1, send, selectResult, signal }).catch(async (error: unknown) => {
       for (const [index, paymentId] of this.#query.paymentIds.entries()) {
-        if (!this.#findings.has(paymentId)) this.#findings.set(paymentId, this.#describeUnprovenUse(index) ?? toError(error));
+        if (this.#findings.has(paymentId)) continue;
+        const archiveError = await this.#searchArchives(index, signal).catch(toError);
+        if (!this.#findings.has(paymentId)) this.#findings.set(paymentId, archiveError ?? toError(error));
       }
     });
     return this.#findings;
@@ -120,11 +122,16 @@ export class PaymentSearch {
     return claims.find(({ value }) => value !== undefined && this.#ledger.pool.isQuorum(claims.filter((other) => other.value === value)))?.value;
   }
 
-  #describeUnprovenUse(index: number): Error | undefined {
+  /** Proves an attested use from the archives, or throws the reason that they cannot. */
+  async #searchArchives(index: number, signal: AbortSignal): Promise<undefined> {
     const height = this.#findAgreedHeight(index);
-    const { id, pool } = this.#ledger;
-    if (height === undefined || this.#isRecent(height) || this.#searchedEndpoints.size < pool.listEndpoints().length) return undefined;
-    return new HistoryPrunedError(`no endpoint of ${id} serves height ${height}, which used payment ID ${this.#query.paymentIds[index]}`);
+    const { id, pool, history } = this.#ledger;
+    if (height === undefined || this.#isRecent(height)) return;
+    const { events } = await history.readBlock(height, [EVENT.paymentsRecorded], { signal }).catch(async (error: unknown) => {
+      if (this.#searchedEndpoints.size < pool.listEndpoints().length || !(await history.mayBePruned(error, height, signal))) throw error;
+      throw new HistoryPrunedError(`no endpoint of ${id} serves height ${height}, which used payment ID ${this.#query.paymentIds[index]}`);
+    });
+    for (const { body } of events) this.#addRecords(body, height);
   }
 
   /** Requests the blocks of useHeights until endpoint proves no further hint. Returns the heights of the remaining hints. */
@@ -137,14 +144,14 @@ export class PaymentSearch {
       const request = { ...this.#buildRequest(hints.map(({ paymentId }) => paymentId)), heights: hints.map(({ height }) => String(height)) };
       const response = await endpoint.callLedger(this.#ledger.id, "GetPaymentEvents", request, { signal, maxSize: MAX_EVENTS_SIZE });
       for (const block of parseList(response.blocks, hints.length)) {
-        const { events } = await verifyBlockEvents(this.#ledger, endpoint, parseFields(block), signal);
-        for (const { kind, body } of events) if (kind === EVENT.paymentsRecorded && body.length > 0) this.#addRecords(body);
+        const { header, events } = await verifyBlockEvents(this.#ledger, endpoint, parseFields(block), signal);
+        for (const { kind, body } of events) if (kind === EVENT.paymentsRecorded && body.length > 0) this.#addRecords(body, header.height);
       }
     }
   }
 
-  #addRecords(eventBody: Uint8Array): void {
+  #addRecords(eventBody: Uint8Array, height: bigint): void {
     const records = decodeWhole(eventBody, (reader) => reader.readList(MAX_EVENT_ELEMENTS, () => readPaymentRecord(reader, this.#ledger.id)));
-    for (const record of records) if (record.sender === this.#query.sender) this.#findings.set(record.paymentId, record);
+    for (const record of records) if (record.sender === this.#query.sender) this.#findings.set(record.paymentId, { ...record, height });
   }
 }

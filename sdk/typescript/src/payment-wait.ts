@@ -29,6 +29,7 @@ export async function findPayment(ledgers: LedgerPair, { sender, paymentId }: In
   const finding = await ledgers[0].payments.findRecord(sender, paymentId, signal);
   if ("unusedHeight" in finding) return { state: "unused", paymentId, ...finding };
   const lookup = new Lookup(ledgers, finding.transactionId);
+  lookup.recordedHeight = finding.height;
   return retryQuery(async () => {
     const status = await lookup.getStatus(signal);
     if (status.included) return addRecord(status, finding);

@@ -5,7 +5,7 @@ import { addRecord, readPaymentRecord } from "./payment-id.ts";
 import { readAnchor, verifyLink } from "./proof-anchor.ts";
 import { KnownSets, MAX_SET_CHANGES, SetChain } from "./set-chain.ts";
 import type { Milestone, Status } from "./status.ts";
-import { EVENT, readEntry, readTransferProof } from "./transfer-proof.ts";
+import { EVENT, readEntry, readTransferProof, setDeclineTime } from "./transfer-proof.ts";
 import { type Validator, ValidatorSet } from "./validators.ts";
 
 /** The validator set that signed one block. */
@@ -37,12 +37,9 @@ export function verifyProofFile(network: Network, contents: Uint8Array): Verifie
   requireValid(!record || record.transactionId === status.id, `the payment record is not of transaction ${status.id}`);
   const signed = headers.flatMap(({ ledgerId, header }): { ledgerId: string; header: Header }[] => {
     const anchor = ledgerId === source.id ? sourceAnchor : destinationAnchor;
-    const link = anchor && verifyLink(anchor, header);
+    const link = anchor && verifyLink(anchor, header, ledgerId === source.id ? source : destination);
     if (!link) return [{ ledgerId, header }];
-    const timeoutHeight = status.payment?.timeoutHeight;
-    if (ledgerId === destination.id && status.declined?.height === header.height && timeoutHeight) {
-      status.declined.refundTime = new Date(link.commitTime + Number(timeoutHeight - header.height) * destination.blockIntervalMs);
-    }
+    if (ledgerId === destination.id) setDeclineTime(status, header.height, link.commitTime, destination.blockIntervalMs);
     return link.signed.map((anchorHeader) => ({ ledgerId, header: anchorHeader }));
   });
   const distinct = signed.filter(({ header }, index) => header !== signed[index + 1]?.header);

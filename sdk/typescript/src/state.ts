@@ -33,15 +33,6 @@ export interface Denom {
   flowLimit: { windowSeconds: bigint; maxOutflow: bigint; maxInflow: bigint };
 }
 
-/** Returns a text such as "1.5 USD", or base units if the denom has no symbol. */
-export function formatAmount(amount: bigint, { name, symbol, decimals }: Pick<Denom, "name" | "symbol" | "decimals">): string {
-  if (!symbol) return `${amount} ${name}`;
-  if (amount < 0n) return `-${formatAmount(-amount, { name, symbol, decimals })}`;
-  const scale = 10n ** BigInt(decimals);
-  const fraction = (amount % scale).toString().padStart(decimals, "0").replace(/0+$/, "");
-  return `${amount / scale}${fraction && `.${fraction}`} ${symbol}`;
-}
-
 function decodeStateProof(proof: Uint8Array, fieldNumber: number): Message {
   requireValid(proof.length <= MAX_STATE_PROOF_SIZE, `proof has ${proof.length} bytes, expected at most ${MAX_STATE_PROOF_SIZE}`);
   return new Message(new Message(proof).getBytes(fieldNumber));
@@ -149,14 +140,18 @@ export function decodeDenoms(parameters: Uint8Array): Denom[] {
 function readDenoms(reader: Reader): Denom[] {
   reader.readUint(); // max_transactions_per_second
   reader.readUint(); // channel_deposit_multiplier
-  return reader.readList(MAX_DENOMS, () => ({
+  return reader.readList(MAX_DENOMS, () => readDenom(reader));
+}
+
+export function readDenom(reader: Reader): Denom {
+  return {
     name: reader.readString(),
     minimumFee: reader.readAmount(),
     symbol: reader.readString(),
     decimals: reader.readByte(),
     paused: reader.readBool(),
     flowLimit: { windowSeconds: reader.readUint(), maxOutflow: reader.readAmount(), maxInflow: reader.readAmount() },
-  }));
+  };
 }
 
 /** Returns every nonzero balance of address, by denom index. */

@@ -6,10 +6,9 @@ import { findDeclineCause, INBOUND_HISTORY_KEY } from "./decline.ts";
 import { decodeHeader, getCommitTime, parseTrustedHeader, requireVersion2, type TrustedHeader } from "./header.ts";
 import { formatAddress } from "./keys.ts";
 import { computePathRoot, hashLeaf, type MerklePath, readPath } from "./merkle.ts";
-import { OPERATION_CANCEL } from "./payment-id.ts";
+import { OPERATION } from "./operation.ts";
 import { verifyEntry } from "./state.ts";
 import type { Decline, ProvenPayment, State, Status } from "./status.ts";
-import { OPERATION_SEND, OPERATION_TRANSFER } from "./transaction.ts";
 
 export const EVENT = { transactionsIncluded: 1, batchSent: 2, batchReceived: 3, batchSettled: 4, sendsExecuted: 6, blockSummary: 7, paymentsRecorded: 11 };
 
@@ -50,18 +49,18 @@ export function readTransferProof(encoded: Uint8Array, route: Route & { destinat
     const inclusion = readEntry(reader, header, EVENT.transactionsIncluded).entry;
     const id = inclusion.readHash();
     const operation = inclusion.readByte();
-    const state = operation === OPERATION_CANCEL ? "cancelled" : "executed";
+    const state = operation === OPERATION.cancelPayment ? "cancelled" : "executed";
     const status: Status = { id: hex.encode(id), state, included: { ledgerId: route.sourceId, height: header.height } };
     const headers = [{ ledgerId: route.sourceId, header }];
-    const hasPayment = operation === OPERATION_TRANSFER || operation === OPERATION_SEND;
+    const hasPayment = operation === OPERATION.transfer || operation === OPERATION.send;
     requireValid(reader.readBool() === hasPayment, `the presence of a payment does not match operation ${operation}`);
 
-    if (operation === OPERATION_SEND) {
+    if (operation === OPERATION.send) {
       const send = readEntry(reader, header, EVENT.sendsExecuted).entry;
       requireEqual("ID of the send", send.readHash(), id);
       status.payment = readPayment(send, { ...route, destinationId: route.sourceId });
     }
-    if (operation !== OPERATION_TRANSFER) {
+    if (operation !== OPERATION.transfer) {
       requireValid(!reader.readBool(), `operation ${operation} has no outcome`);
       return { status, headers };
     }
@@ -103,6 +102,11 @@ function readDecline(reader: Reader, packet: ProvenPacket, blockIntervalMs: numb
   requireValid(historyHeader.height >= height, `the inbound history is of height ${historyHeader.height}, expected at least ${height}`);
   verifyEntry(historyHeader.trailer.protocolRoot, { key: INBOUND_HISTORY_KEY, value: history }, reader.readBytes());
   return { cause: findDeclineCause(history, { denom, hasPredecessor: packet.isOrdered && sequence > 0n }, height), height, refundTime };
+}
+
+/** Recomputes the refund time of status from commitTime, if the destination's block at height declined it. That header's votes may be unverified. */
+export function setDeclineTime({ declined, payment }: Status, height: bigint, commitTime: number, blockIntervalMs: number): void {
+  if (declined?.height === height && payment?.timeoutHeight) declined.refundTime = new Date(commitTime + Number(payment.timeoutHeight - height) * blockIntervalMs);
 }
 
 function readHeader(reader: Reader, headerSlots: readonly unknown[] = []): TrustedHeader {

@@ -1,9 +1,9 @@
-// The Connect protocol in JSON, over fetch. Every response is bounded in size before it is parsed.
+// The Connect protocol in JSON, and range requests, over fetch. Every response is bounded in size before it is parsed.
 
 import { concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { base64 } from "@scure/base";
 import { requireValid } from "./codec.ts";
-import { LagError, OverloadError, sanitizeText, UnknownFieldError, UpstreamFailedError } from "./errors.ts";
+import { LagError, MissingDataError, OverloadError, sanitizeText, UnknownFieldError, UpstreamFailedError } from "./errors.ts";
 import { onAbort, runWithTimeout } from "./timers.ts";
 
 export const REQUEST_TIMEOUT_MS = 5000;
@@ -14,6 +14,10 @@ export const MAX_RESPONSE_SIZE = 512 << 10;
 /** An envelope is one byte of flags and a 4-byte big-endian size. */
 const ENVELOPE_SIZE = 5;
 const FLAG_END_STREAM = 2;
+const STATUS_OK = 200;
+const STATUS_PARTIAL_CONTENT = 206;
+/** A bucket that allows no listing answers 403 for a missing object. */
+const MISSING_FILE_STATUSES = [403, 404];
 const STATUS_UNAVAILABLE = 503;
 const STATUS_TOO_MANY_REQUESTS = 429;
 
@@ -78,10 +82,9 @@ class Exchange {
   readonly #maxSize: number;
   #receivedSize = 0;
 
-  constructor(url: string, contentType: string, body: Uint8Array, { fetch, signal, maxSize = MAX_RESPONSE_SIZE }: RequestOptions) {
+  constructor(url: string, request: RequestInit, { fetch, signal, maxSize = MAX_RESPONSE_SIZE }: RequestOptions) {
     this.#maxSize = maxSize;
     this.#removeListener = onAbort(signal, (reason) => this.#controller.abort(reason));
-    const request = { method: "POST", headers: { "Content-Type": contentType }, body: Uint8Array.from(body) };
     this.#body = fetch(url, { ...request, redirect: "error", credentials: "omit", signal: this.#controller.signal }).then((response) => {
       this.#response = response;
       return response.body?.getReader();
@@ -90,6 +93,10 @@ class Exchange {
 
   get receivedSize(): number {
     return this.#receivedSize;
+  }
+
+  get status(): number {
+    return this.#response?.status ?? 0;
   }
 
   /** Reads until size bytes are buffered or the response ends. */
@@ -111,11 +118,11 @@ class Exchange {
       // fetch reports a network failure as a TypeError.
       throw cause instanceof TypeError ? new OverloadError(cause.message, { cause }) : cause;
     }
-    if (this.#response?.status !== 200) throw this.#describeStatus();
+    if (this.status !== STATUS_OK && this.status !== STATUS_PARTIAL_CONTENT) throw this.#describeStatus();
   }
 
   #describeStatus(): Error {
-    const status = this.#response?.status ?? 0;
+    const { status } = this;
     const message = `HTTP status ${status}: ${sanitizeText(new TextDecoder().decode(this.buffered))}`;
     const retryAfter = this.#response?.headers.get("Retry-After");
     if (typeof retryAfter === "string") {
@@ -144,25 +151,59 @@ function joinChunks(chunks: Uint8Array[], totalSize: number): Uint8Array {
   return joined;
 }
 
-export function callUnary(url: string, request: Fields, options: RequestOptions): Promise<Fields> {
+function buildPost(contentType: string, body: Uint8Array): RequestInit {
+  return { method: "POST", headers: { "Content-Type": contentType }, body: Uint8Array.from(body) };
+}
+
+/** Returns the result of readResponse, which must keep up MIN_BYTES_PER_MS. */
+function runExchange<Value>(url: string, request: RequestInit, options: RequestOptions, readResponse: (exchange: Exchange) => Promise<Value>): Promise<Value> {
   let exchange: Exchange | undefined;
-  const readResponse = async (signal: AbortSignal): Promise<Fields> => {
-    exchange = new Exchange(url, "application/json", utf8ToBytes(JSON.stringify(request)), { ...options, signal });
+  const runTask = async (signal: AbortSignal) => {
+    exchange = new Exchange(url, request, { ...options, signal });
     try {
-      await exchange.fillBuffer(Infinity);
+      return await readResponse(exchange);
     } finally {
       exchange.close();
     }
-    return parseJson(new TextDecoder().decode(exchange.buffered));
   };
-  return runWithTimeout(REQUEST_TIMEOUT_MS, options.signal, readResponse, () => Math.floor((exchange?.receivedSize ?? 0) / MIN_BYTES_PER_MS));
+  return runWithTimeout(REQUEST_TIMEOUT_MS, options.signal, runTask, () => Math.floor((exchange?.receivedSize ?? 0) / MIN_BYTES_PER_MS));
+}
+
+export function callUnary(url: string, request: Fields, options: RequestOptions): Promise<Fields> {
+  return runExchange(url, buildPost("application/json", utf8ToBytes(JSON.stringify(request))), options, async (exchange) => {
+    await exchange.fillBuffer(Infinity);
+    return parseJson(new TextDecoder().decode(exchange.buffered));
+  });
+}
+
+/** Returns size bytes from offset of the file at url, or fewer if it ends before. */
+export function readRange(url: string, offset: number, size: number, options: Omit<RequestOptions, "maxSize">): Promise<Uint8Array> {
+  const request: RequestInit = { headers: { Range: `bytes=${offset}-${offset + size - 1}` }, cache: "no-store" };
+  return runExchange(url, request, { ...options, maxSize: Infinity }, async (exchange) => {
+    // Reading to the end of a correct response keeps its connection reusable.
+    await exchange.fillBuffer(size + 1).catch((error: unknown) => {
+      throw MISSING_FILE_STATUSES.includes(exchange.status) ? new MissingDataError(`HTTP status ${exchange.status}`) : error;
+    });
+    requireValid(exchange.status === STATUS_PARTIAL_CONTENT || offset === 0, "the server ignores the Range header, which an archive needs");
+    return exchange.buffered.subarray(0, size);
+  });
+}
+
+/** Returns the first size bytes of stream, or all of a shorter one. */
+export async function readPrefix(stream: ReadableStream<Uint8Array>, size: number): Promise<Uint8Array> {
+  const reader = stream.getReader();
+  const chunks: Uint8Array[] = [];
+  let totalSize = 0;
+  for (let chunk; totalSize < size && (chunk = (await reader.read()).value); totalSize += chunk.length) chunks.push(chunk);
+  reader.cancel().catch(() => undefined);
+  return joinChunks(chunks, totalSize).subarray(0, size);
 }
 
 /** Yields the messages of a server stream. */
 export async function* callStream(url: string, request: Fields, options: RequestOptions): AsyncGenerator<Fields> {
   const body = concatBytes(new Uint8Array(ENVELOPE_SIZE), utf8ToBytes(JSON.stringify(request)));
   new DataView(body.buffer).setUint32(1, body.length - ENVELOPE_SIZE);
-  const exchange = new Exchange(url, "application/connect+json", body, options);
+  const exchange = new Exchange(url, buildPost("application/connect+json", body), options);
   const readPart = async (size: number) => {
     await exchange.fillBuffer(size);
     if (exchange.buffered.length < size) throw new Error("stream is truncated");

@@ -7,14 +7,13 @@ import type { Endpoint } from "./endpoint.ts";
 import type { Answer } from "./endpoints.ts";
 import { MAX_EVENTS_SIZE, verifyBlockEvents } from "./events.ts";
 import type { Ledger } from "./ledger.ts";
-import { OPERATION_CANCEL } from "./payment-id.ts";
-import type { Status } from "./status.ts";
-import { OPERATION_SEND, OPERATION_TRANSFER } from "./transaction.ts";
+import { OPERATION } from "./operation.ts";
+import type { State, Status } from "./status.ts";
 import { EVENT, type PacketLocation, readBatchHeader, readOutcome, readPacketFields, readPayment, type Route, skipPayment } from "./transfer-proof.ts";
 import { parseFields, parseList, parseUint } from "./transport.ts";
 
 /** The entries of open_channel and close_channel have a channel_id. */
-const CHANNEL_OPERATIONS = [3, 5];
+const CHANNEL_OPERATIONS = [OPERATION.openChannel, OPERATION.closeChannel];
 
 type Events = { kind: number; body: Uint8Array }[];
 
@@ -22,8 +21,23 @@ function listBodies(events: Events, expectedKind: number): Reader[] {
   return events.filter(({ kind, body }) => kind === expectedKind && body.length > 0).map(({ body }) => new Reader(body));
 }
 
-/** Throws unless the verified events of a block show that it executed the transaction id. */
-export function findInclusion(events: Events, id: string, route: Route): Partial<Pick<Status, "state" | "payment">> & { location?: PacketLocation } {
+export interface Inclusion {
+  status: Status;
+  /** Is set for a transfer. */
+  location?: PacketLocation;
+}
+
+/** Throws unless the verified events of the block at height show that it executed the transaction id. */
+export function describeInclusion(events: Events, id: string, height: bigint, route: Route): Inclusion {
+  const { location, ...details } = findInclusion(events, id, route);
+  return { status: { id, state: location ? "saved" : "executed", included: { ledgerId: route.sourceId, height }, ...details }, location };
+}
+
+export function listsTransaction(events: Events, id: string): boolean {
+  return !!findEntry(events, hex.decode(id));
+}
+
+function findInclusion(events: Events, id: string, route: Route): Partial<Pick<Status, "state" | "payment">> & { location?: PacketLocation } {
   const idBytes = hex.decode(id);
   for (const sends of listBodies(events, EVENT.sendsExecuted)) {
     for (let remainingCount = sends.readUint(); remainingCount > 0n; remainingCount--) {
@@ -31,19 +45,26 @@ export function findInclusion(events: Events, id: string, route: Route): Partial
       skipPayment(sends);
     }
   }
+  const entry = findEntry(events, idBytes);
+  requireValid(entry && entry.operation !== OPERATION.send, `the block lacks transaction ${id}`);
+  if (entry.transfer) return findPacket(events, entry.transfer, route);
+  return entry.operation === OPERATION.cancelPayment ? { state: "cancelled" } : {};
+}
+
+function findEntry(events: Events, idBytes: Uint8Array) {
   for (const entries of listBodies(events, EVENT.transactionsIncluded)) {
     entries.readByte(); // The marker of version 2
     for (let remainingCount = entries.readUint(); remainingCount > 0n; remainingCount--) {
       const isMatch = equalBytes(entries.readHash(), idBytes);
       const operation = entries.readByte();
-      if (operation === OPERATION_TRANSFER) {
+      if (operation === OPERATION.transfer) {
         const transfer = { streamId: entries.readUint(), batchIndex: entries.readUint(), packetIndex: Number(entries.readUint()), fee: entries.readAmount() };
-        if (isMatch) return findPacket(events, transfer, route);
-      } else if (isMatch && operation !== OPERATION_SEND) return operation === OPERATION_CANCEL ? { state: "cancelled" } : {};
+        if (isMatch) return { operation, transfer };
+      } else if (isMatch) return { operation };
       if (CHANNEL_OPERATIONS.includes(operation)) entries.readUint();
     }
   }
-  requireValid(false, `the block lacks transaction ${id}`);
+  return undefined;
 }
 
 function findPacket(events: Events, { fee, ...location }: Omit<PacketLocation, "batchHeader"> & { fee: bigint }, route: Route) {
@@ -58,6 +79,12 @@ function findPacket(events: Events, { fee, ...location }: Omit<PacketLocation, "
     return { payment: { ...readPayment(packets, route), fee, ...readPacketFields(packets) }, location: { ...location, batchHeader: encoded } };
   }
   requireValid(false, `the block lacks batch ${location.batchIndex}`);
+}
+
+/** Returns the state that the events of kind give the packet at location, if any. */
+export function findOutcome(events: Events, kind: number, location: PacketLocation): State | undefined {
+  const entries = listBodies(events, kind).filter(({ remaining }) => equalBytes(remaining.subarray(0, location.batchHeader.length), location.batchHeader));
+  return entries.map((entry) => readOutcome({ kind, entry }, location)).find(Boolean);
 }
 
 /**
@@ -77,8 +104,7 @@ export function queryOutcome(ledger: Ledger, location: PacketLocation, isIncomin
     // One block receives a batch, and one settles a packet.
     for (const block of parseList(response.blocks, 1)) {
       const { header, events } = await verifyBlockEvents(ledger, validator, parseFields(block), requestSignal);
-      const entries = listBodies(events, kind).filter(({ remaining }) => equalBytes(remaining.subarray(0, batchHeader.length), batchHeader));
-      const state = entries.map((entry) => readOutcome({ kind, entry }, location)).find(Boolean);
+      const state = findOutcome(events, kind, location);
       if (state) return { state, outcome: { ledgerId: ledger.id, height: header.height } };
     }
     return {};

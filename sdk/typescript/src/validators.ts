@@ -1,6 +1,6 @@
 import { concatBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
-import { computeHash } from "./codec.ts";
+import { computeHash, PUBLIC_KEY_SIZE, type Reader } from "./codec.ts";
 import { computeMerkleRoot } from "./merkle.ts";
 import { encodeBytesField, encodeIntegerField, encodeMessageField } from "./protobuf.ts";
 
@@ -40,4 +40,8 @@ export function isValidSet(members: Validator[]): boolean {
   const distinctCount = new Set(members.map(({ publicKey }) => publicKey)).size;
   const hasValidSize = members.length >= 1 && members.length <= MAX_VALIDATORS && distinctCount === members.length;
   return hasValidSize && members.every(({ power }) => power >= 1n && power <= MAX_POWER);
+}
+
+export function readValidators(reader: Reader): Validator[] {
+  return reader.readList(MAX_VALIDATORS, () => ({ publicKey: hex.encode(reader.readFixed(PUBLIC_KEY_SIZE)), power: reader.readUint() }));
 }

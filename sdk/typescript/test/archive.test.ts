@@ -5,11 +5,13 @@ import * as sdk from "../src/index.ts";
 import { Ledger } from "../src/ledger.ts";
 import { KnownSets } from "../src/set-chain.ts";
 import { callUnary } from "../src/transport.ts";
+import { simulatePrunedArchives } from "./faults.ts";
 import { startDevnet } from "./harness.ts";
 
 const createPruningResponse = () => Response.json({ code: "out_of_range" }, { status: 400 });
 
-await test("history that few endpoints retain", { timeout: 300_000 }, async (context) => {
+await test("history before protocol version 4 that few endpoints retain", { timeout: 300_000 }, async (context) => {
+  simulatePrunedArchives(context);
   const { readFile, processes } = await startDevnet(context, "--validators 4 --relayers 1 --gateways 1 --block-intervals 300ms,500ms");
   const network = sdk.parseNetwork(readFile("devnet/network.toml").toString());
   const alice = sdk.parseKeyFile(readFile("devnet/keys/alice.key").toString());

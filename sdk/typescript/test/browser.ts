@@ -5,15 +5,12 @@ import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { delimiter, join } from "node:path";
 import type { TestContext } from "node:test";
-import { chromium } from "playwright-core";
+import { type Browser, chromium } from "playwright-core";
 
 const BROWSER_NAMES = ["chromium", "chromium-browser", "google-chrome"];
 
-/**
- * Serves the modules from an origin of their own, under a policy that forbids eval, and returns the default export
- * of /main.js in Chromium. Without Chromium it skips the test, except in CI.
- */
-export async function runInBrowser(context: TestContext, modules: Record<string, string | undefined>): Promise<unknown> {
+/** Without Chromium it skips the test, except in CI. */
+export async function launchBrowser(context: TestContext): Promise<Browser | undefined> {
   const directories = (process.env.PATH ?? "").split(delimiter);
   const executablePath = BROWSER_NAMES.flatMap((name) => directories.map((directory) => join(directory, name))).find(existsSync);
   if (!executablePath) {
@@ -21,6 +18,15 @@ export async function runInBrowser(context: TestContext, modules: Record<string,
     context.skip("Chromium is not on PATH");
     return undefined;
   }
+  const browser = await chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
+  context.after(() => browser.close());
+  return browser;
+}
+
+/** Serves the modules from an origin of their own, under a policy that forbids eval, and returns the default export of /main.js in Chromium. */
+export async function runInBrowser(context: TestContext, modules: Record<string, string | undefined>): Promise<unknown> {
+  const browser = await launchBrowser(context);
+  if (!browser) return undefined;
   const server = createServer(({ url = "" }, response) => {
     const policy = "default-src 'self'; connect-src http://127.0.0.1:* ws://127.0.0.1:*";
     response.writeHead(200, { "Content-Type": modules[url] ? "text/javascript" : "text/html", "Content-Security-Policy": policy });
@@ -28,8 +34,6 @@ export async function runInBrowser(context: TestContext, modules: Record<string,
   }).listen(0, "127.0.0.1");
   context.after(() => server.close());
   await once(server, "listening");
-  const browser = await chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
-  context.after(() => browser.close());
   const page = await browser.newPage();
   await page.goto(`http://127.0.0.1:${(server.address() as AddressInfo).port}`);
   return page.evaluate('import("/main.js").then((module) => module.default)');

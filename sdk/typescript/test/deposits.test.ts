@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import * as sdk from "../src/index.ts";
+import { simulatePrunedArchives } from "./faults.ts";
 import { startDevnet } from "./harness.ts";
 
 interface Message {
@@ -57,7 +58,7 @@ await test("deposits on a devnet", { timeout: 300_000 }, async (context) => {
     assert.equal(complete.deposits.length, 152);
     assert.deepEqual(omitTransactionIds(indexed.deposits), omitTransactionIds(complete.deposits));
     assert.deepEqual(complete.deposits.at(-1), {
-      id: `osprey:${send.id}`, height: lastHeight, sender: otherReceiver, denom: "uosp", amount: 5n, memo: "order 7", transactionId: send.id,
+      id: `osprey:${send.id}`, height: lastHeight, time: complete.deposits.at(-1)?.time, sender: otherReceiver, denom: "uosp", amount: 5n, memo: "order 7", transactionId: send.id,
     });
     const credit = indexed.deposits.at(-2);
     assert.deepEqual(credit, { ...credit, sender: transfer.payment?.sender, denom: "kestrel/uusd", sequence: transfer.payment?.sequence, transactionId: transfer.id });
@@ -68,6 +69,11 @@ await test("deposits on a devnet", { timeout: 300_000 }, async (context) => {
     assert.equal(new Set(ids).size, ids.length);
     const output = await runCommand(`deposits ${receiver}`);
     assert.deepEqual([...output.matchAll(/ deposit (\S+)$/gm)].map(([, id]) => id), ids);
+  });
+
+  await context.test("each deposit has the time that the command line prints", async () => {
+    const lines = (await runCommand(`deposits ${receiver} --json`)).split("\n").map((line) => JSON.parse(line) as { deposit?: { time: string } });
+    assert.deepEqual(complete.deposits.map(({ time }) => time), lines.flatMap(({ deposit }) => (deposit ? new Date(deposit.time) : [])));
   });
 
   await context.test("repeated rows, missing proofs and omitted bodies change nothing", async () => {
@@ -92,7 +98,8 @@ await test("deposits on a devnet", { timeout: 300_000 }, async (context) => {
     assert.deepEqual((await pages.next()).value.deposits, complete.deposits.filter(({ height }) => height === lastHeight));
   });
 
-  await context.test("a follower waits for a block that the gateway may still copy, but not for a pruned one", async () => {
+  await context.test("a follower waits for a block that the gateway may still copy, but not for a pruned one", async (subtest) => {
+    simulatePrunedArchives(subtest);
     const readPage = (headers: Record<string, string>) => {
       let hasBlocks = false;
       const refuseBlocks: typeof fetch = (url, options) =>

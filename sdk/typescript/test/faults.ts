@@ -1,5 +1,8 @@
-// Replacements of fetch and WebSocket.
+// Replacements of fetch, WebSocket and the archives.
 
+import type { TestContext } from "node:test";
+import { ArchiveUnavailableError } from "../src/errors.ts";
+import { History } from "../src/history.ts";
 import type { WebSocketClass } from "../src/socket.ts";
 import type { Fields } from "../src/transport.ts";
 
@@ -21,6 +24,12 @@ export function injectFaults(faults: Faults) {
     },
   };
   return injection;
+}
+
+/** Makes every block one from before protocol version 4 that no archive has, until the test ends. */
+export function simulatePrunedArchives({ mock }: TestContext): void {
+  mock.method(History.prototype, "isBeforeAccumulator", () => Promise.resolve(true));
+  mock.method(History.prototype, "readBlock", () => Promise.reject(new ArchiveUnavailableError([], "no archive serves the block")));
 }
 
 /** Returns a response that repeats chunk every intervalMs until signal aborts. */

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import * as sdk from "../src/index.ts";
-import { streamUpdate } from "./faults.ts";
+import { simulatePrunedArchives, streamUpdate } from "./faults.ts";
 import { startDevnet } from "./harness.ts";
 
 const DAY_MS = 24 * 3_600_000;
@@ -56,6 +56,7 @@ await test("waits and timeouts despite missing answers", { timeout: 300_000 }, a
   });
 
   await context.test("a wait ends if the window of an expired transaction is pruned", { timeout: 120_000 }, async (subtest) => {
+    simulatePrunedArchives(subtest);
     const wallet = createWallet((url) => {
       if (url.endsWith("/GetTransaction")) return Response.json({ firstHeight: "1000000", lastHeight: "2000000" });
       return /GetTransferProof|WatchTransaction/.test(url) ? Response.json({ code: "out_of_range" }, { status: 400 }) : undefined;

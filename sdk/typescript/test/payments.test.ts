@@ -8,7 +8,7 @@ import { WebSocket } from "ws";
 import * as sdk from "../src/index.ts";
 import { parseAddress } from "../src/keys.ts";
 import { callUnary } from "../src/transport.ts";
-import { type Faults, injectFaults, streamUpdate } from "./faults.ts";
+import { type Faults, injectFaults, streamUpdate, simulatePrunedArchives } from "./faults.ts";
 import { forgePaymentLookups } from "./forgery.ts";
 import { startDevnet } from "./harness.ts";
 
@@ -168,7 +168,13 @@ await test("payment IDs on a devnet", { timeout: 600_000 }, async (context) => {
     }
   });
 
-  await context.test("an attested use in a block that nobody serves pays nothing", async () => {
+  await context.test("an archive proves a use that no index has", async () => {
+    const wallet = createDeceivedClient({ GetPaymentEvents: {}, GetTransferProof: { coverage: [{ ranges: [{ firstHeight: "999999", lastHeight: "1000000" }] }] }, GetTransaction: { searchedRanges: [{ firstHeight: "999999", lastHeight: "1000000" }] } });
+    assert.deepEqual(await wallet.findPayment(sender, paid.id), await client.findPayment(sender, paid.id));
+  });
+
+  await context.test("an attested use in a block that nobody serves pays nothing", async (subtest) => {
+    simulatePrunedArchives(subtest);
     await assert.rejects(createDeceivedClient({ GetPaymentEvents: {} }).pay(alice, paid, { signal }), sdk.HistoryPrunedError);
   });
 

@@ -129,8 +129,47 @@ await test("transactions with a payment ID equal the vectors", async () => {
     assert.deepEqual([signed.paymentId, signed.content], [expected.payment_id, content]);
     for (const mutated of listMutations(signed.encoded)) assert.throws(() => sdk.decodeTransaction(paymentNetwork, mutated), sdk.RejectionError);
   }
-  assert.throws(() => sdk.decodeTransaction(network, hex.decode(expectedMultisig.transaction)), /not a single key/);
+  const multisig = sdk.decodeTransaction(paymentNetwork, hex.decode(expectedMultisig.transaction));
+  assert.deepEqual([multisig.id, multisig.sender, multisig.paymentId], [expectedMultisig.id, expectedMultisig.sender, expectedMultisig.payment_id]);
   for (const id of ["", "\ud800", 17, null]) await assert.rejects(sdk.signTransaction(network, signer, { ...transfer, id: id as string }), /id must be/);
+});
+
+await test("every operation decodes with its ID, and no damaged copy does", () => {
+  const decoded = Object.values(vectors.operations).map(({ id, transaction }) => {
+    const signed = sdk.decodeTransaction(network, hex.decode(transaction));
+    assert.equal(signed.id, id);
+    for (const mutated of listMutations(signed.encoded)) assert.throws(() => sdk.decodeTransaction(network, mutated), sdk.RejectionError);
+    return signed.operation;
+  });
+  const names = decoded.map((operation) => (operation.kind === "governance" ? operation.proposal.action : operation.kind));
+  assert.deepEqual(names, Object.keys(vectors.operations).map((name) => name.replace(/^(sequenced|expiring)_/, "")));
+  const { operation } = sdk.decodeSignedBytes(network, hex.decode(vectors.transfer.signed_bytes));
+  assert.deepEqual(operation, { kind: "transfer", ...payment, ...transfer.transfer });
+  assert.throws(() => sdk.decodeSignedBytes(network, hex.decode(vectors.transfer.transaction)), /trailing bytes/);
+});
+
+await test("a k-of-n transaction needs its threshold of distinct keys", () => {
+  const { account, address, id, signed_bytes: signedBytes, transaction } = vectors.multisig;
+  const signed = sdk.decodeTransaction(network, hex.decode(transaction));
+  assert.deepEqual([signed.format, signed.id, signed.sender, signed.threshold, signed.publicKeys], ["PRM2", id, address, account.threshold, account.public_keys]);
+  const firstSignature = transaction.slice(signedBytes.length, signedBytes.length + 2 * 65);
+  for (const damaged of [...listMutations(signed.encoded), ...[firstSignature, firstSignature + firstSignature].map((suffix) => hex.decode(signedBytes + suffix))]) {
+    assert.throws(() => sdk.decodeTransaction(network, damaged), sdk.RejectionError);
+  }
+});
+
+await test("a version 1 transaction decodes only on a network that began at version 1", () => {
+  const encoded = hex.decode(version1Vectors.transfer.transaction);
+  const signed = sdk.decodeTransaction(sdk.parseNetwork(networkText.replace("genesis_version = 2", "genesis_version = 1")), encoded);
+  assert.deepEqual([signed.format, signed.id, signed.sender, signed.operation.kind], ["PRT1", version1Vectors.transfer.id, version1Vectors.transfer.sender, "transfer"]);
+  assert.throws(() => sdk.decodeTransaction(network, encoded), { code: "wrong_network" });
+});
+
+await test("an address is valid only with its checksum and a ledger of the network", () => {
+  const { sender } = vectors.transfer;
+  assert.deepEqual(sdk.validateAddress(network, `\uFEFF ${sender.toUpperCase()}\r\n`), { ledgerId: "kestrel", address: sender });
+  assert.throws(() => sdk.validateAddress(network, formatAddress("other", parseAddress(sender).address)), { code: "wrong_ledger" });
+  for (const text of ["", sender.slice(0, -1), `K${sender.slice(1)}`, formatAddress("kestrel", new Uint8Array(19))]) assert.throws(() => sdk.validateAddress(network, text), { code: "invalid_field" });
 });
 
 await test("a payment attestation equals the vector", () => {

@@ -18,10 +18,12 @@ func main() {
 	executable := flag.String("executable", "", "the proofrelay binary")
 	version := flag.Uint("version", 0, "the protocol version of block 1; 0 selects the latest")
 	usedIdentifier := flag.String("used-id", "", "a payment identifier that the genesis of the first ledger lists as used by alice")
+	blockInterval := flag.Duration("block-interval", 300*time.Millisecond, "the block interval of the first ledger")
 	flag.Parse()
 
 	options := devnet.NewOptions(*directory)
 	options.GenesisVersion = protocol.Version(*version)
+	options.Ledgers[0].BlockInterval = *blockInterval
 	options.DeriveKey = func(name string) protocol.PrivateKey { return protocol.NewPrivateKey(protocol.HashBytes([]byte(name))) }
 	if *usedIdentifier != "" {
 		key := paymentlog.ComputeKey(options.DeriveKey("alice").PublicKey().Address(), protocol.DerivePaymentID(*usedIdentifier))
@@ -36,7 +38,6 @@ func startDevnet(options devnet.Options, executable string) error {
 	options.SetValidatorCount(1)
 	options.Relayers[devnet.HonestGroup] = 1
 	options.GatewayCount = 1
-	options.Ledgers[0].BlockInterval = 300 * time.Millisecond
 	options.Ledgers[1].BlockInterval = 500 * time.Millisecond
 	basePort, releasePorts, err := devnet.ReservePorts(options.CountPorts())
 	if err != nil {
