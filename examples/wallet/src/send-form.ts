@@ -1,0 +1,105 @@
+// The form of a payment, and the dialog that reviews it.
+
+import { formatAmount } from "@proofrelay/client";
+import type { Funds } from "./account.ts";
+import { capitalize, createElement, describeError, getElement, handleClick, handleSubmit, showError, updateChildren } from "./dom.ts";
+import { decryptKey, type EncryptedKey } from "./encrypted-key.ts";
+import { describeState, formatTime } from "./payment-list.ts";
+import { type Payments, REQUEST_TIMEOUT_MS, type Review } from "./payments.ts";
+import { OutdatedReviewError } from "./store.ts";
+
+export class SendForm {
+  readonly #key: EncryptedKey;
+  readonly #payments: Payments;
+  readonly #form = getElement("send", HTMLFormElement);
+  readonly #select = getElement("funds", HTMLSelectElement);
+  readonly #amount = getElement("amount", HTMLInputElement);
+  readonly #dialog = getElement("review", HTMLDialogElement);
+  readonly #confirmation = getElement("confirm", HTMLFormElement);
+  #funds: Funds[] = [];
+  /** The review in the dialog. Closing the dialog aborts its controller, so that nothing is sent after a cancel. */
+  #shown?: { review: Review; controller: AbortController };
+
+  constructor(key: EncryptedKey, payments: Payments) {
+    this.#key = key;
+    this.#payments = payments;
+    handleSubmit(this.#form, () => this.#reviewPayment());
+    handleSubmit(this.#confirmation, () => this.#confirmPayment());
+    handleClick("select-all", () => {
+      this.#amount.value = "all";
+      this.#amount.focus();
+    });
+    handleClick("cancel-review", () => this.#dialog.close());
+    this.#dialog.addEventListener("close", () => {
+      this.#shown?.controller.abort(new Error("the payment was cancelled"));
+      this.#confirmation.reset();
+    });
+    this.#select.addEventListener("change", () => this.#showUnit());
+  }
+
+  showFunds(funds: Funds[]): void {
+    // A choice whose balance is gone stays, so that a typed amount never silently becomes one of another token.
+    const selected = this.#findSelected();
+    const isKept = selected && this.#amount.value !== "" && !funds.some((other) => formatValue(other) === formatValue(selected));
+    this.#funds = isKept ? [...funds, selected] : funds;
+    const options = this.#funds.map((entry) => new Option(`${entry.denom.symbol || entry.denom.name} on ${capitalize(entry.ledgerId)}`, formatValue(entry)));
+    updateChildren(this.#select, options.length > 0 ? options : [new Option("No funds yet", "")]);
+    if (selected && this.#funds.some((other) => formatValue(other) === formatValue(selected))) this.#select.value = formatValue(selected);
+    this.#showUnit();
+  }
+
+  #findSelected(): Funds | undefined {
+    return this.#funds.find((funds) => formatValue(funds) === this.#select.value);
+  }
+
+  #showUnit(): void {
+    const denom = this.#findSelected()?.denom;
+    this.#amount.placeholder = denom ? `In ${denom.symbol || denom.name}` : "";
+  }
+
+  async #reviewPayment(): Promise<void> {
+    const funds = this.#findSelected();
+    if (!funds) throw new Error("choose what to pay with");
+    const [receiver, amount, memo] = ["receiver", "amount", "memo"].map((id) => getElement(id, HTMLInputElement).value);
+    const review = await this.#payments.reviewDraft(this.#key.publicKey, { ledgerId: funds.ledgerId, denom: funds.denom, receiver, amount, memo });
+    showReview(review);
+    this.#shown = { review, controller: new AbortController() };
+    this.#confirmation.reset();
+    this.#dialog.showModal();
+  }
+
+  async #confirmPayment(): Promise<void> {
+    if (!this.#shown) return;
+    const { review, controller } = this.#shown;
+    const signer = await decryptKey(this.#key, getElement("password", HTMLInputElement).value);
+    try {
+      await this.#payments.confirmReview(signer, review, AbortSignal.any([controller.signal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]));
+      this.#form.reset();
+    } catch (error) {
+      if (!(error instanceof OutdatedReviewError)) throw error;
+      showError(this.#form, describeError(error));
+    }
+    this.#dialog.close();
+    getElement("payments", HTMLElement).scrollIntoView({ block: "nearest" });
+  }
+}
+
+function formatValue({ ledgerId, denom }: Funds): string {
+  return `${ledgerId} ${denom.name}`;
+}
+
+function showReview({ intent: { ledgerId, receiver, unit, amount, fee, memo }, arrivalTime, similar }: Review): void {
+  const seconds = Math.max(1, Math.ceil((arrivalTime.getTime() - Date.now()) / 1000));
+  const details = {
+    Amount: formatAmount(amount, unit),
+    To: createElement("code", "", receiver),
+    ...(memo && { Memo: memo }),
+    Fee: formatAmount(fee, unit),
+    Total: `${formatAmount(amount + fee, unit)} from ${capitalize(ledgerId)}`,
+    Arrival: `In about ${seconds} ${seconds === 1 ? "second" : "seconds"}`,
+  };
+  getElement("review-details", HTMLElement).replaceChildren(...Object.entries(details).flatMap(([name, value]) => [createElement("dt", "", name), createElement("dd", "", value)]));
+  getElement("repeat-warning", HTMLElement).textContent = similar
+    ? `You already sent ${formatAmount(similar.amount, similar.unit)} to this address on ${formatTime(similar.confirmationTime)} (${describeState(similar).toLowerCase()}). This is a second payment.`
+    : "";
+}
