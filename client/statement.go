@@ -50,8 +50,8 @@ const (
 )
 
 // Statement describes all changes of accounts' balances from FirstHeight to LastHeight. Opening plus the
-// rows equals Closing. Both are computed backward from the balances that a header proves at ProvenHeight, so
-// Closing itself is proven if that is LastHeight. Each row is derived from the verified events of its block.
+// rows equals Closing. Both are computed from the balances that a header proves at ProvenHeight, so Closing itself
+// is proven if that is LastHeight. Those are the current ones, or an archive's snapshot within or after the range. Each row is derived from the verified events of its block.
 type Statement struct {
 	FirstHeight  uint64
 	LastHeight   uint64
@@ -117,7 +117,8 @@ type StatementRow struct {
 // future is rejected. For a time that has just passed, it waits for up to two blocks.
 //
 // It downloads the blocks in which a quorum of two or more gateway operators has rows. Without such a quorum, it
-// downloads every block from the start of the range to the tip, or to request.Proven.
+// downloads every block of the range. Unless an archive has a balance snapshot within it, which every month has, it
+// continues to the next snapshot, to the tip, or to request.Proven.
 func (l *Ledger) GetStatement(
 	ctx context.Context, address protocol.Address, request StatementRequest,
 ) (*Statement, error) {
@@ -147,8 +148,7 @@ func (l *Ledger) GetCombinedStatement(
 	if err != nil {
 		return nil, err
 	}
-	hasOpenStart := selected.FirstHeight == 0 && selected.StartTime.IsZero()
-	if balances, err = result.computeOpening(ctx, balances, hasOpenStart); err != nil {
+	if balances, err = result.computeOpening(ctx, balances, hasOpenStart(selected)); err != nil {
 		return nil, err
 	}
 	if err := result.setOpening(balances, request.Opening); err != nil {
@@ -158,7 +158,7 @@ func (l *Ledger) GetCombinedStatement(
 }
 
 // GetPastBalances returns the balances of distinct addresses after the block at lastHeight or, if that is 0, after the last
-// block before endTime. It proves them from the current balances and every block between.
+// block before endTime. It proves them from the next balance snapshot or the current balances, and every block between.
 func (l *Ledger) GetPastBalances(ctx context.Context, addresses []protocol.Address, lastHeight uint64, endTime time.Time) ([]Balances, error) {
 	result := &Statement{Completeness: CompletenessProven, ledger: l, addresses: slices.Clone(addresses)}
 	selected, err := StatementRequest{LastHeight: lastHeight, EndTime: endTime}.selectRange()
@@ -217,7 +217,12 @@ func (s *Statement) queryProvenBalances(ctx context.Context) (_ statement.Accoun
 	return balances, nil
 }
 
-// computeClosing sets the heights and Closing, and returns the balances at LastHeight. proven may be nil.
+func hasOpenStart(selected statement.Range) bool {
+	return selected.FirstHeight == 0 && selected.StartTime.IsZero()
+}
+
+// computeClosing sets the heights, and returns the balances at LastHeight or ProvenHeight, whichever is lower. It sets Closing
+// if that is LastHeight, and otherwise revertRows does. proven may be nil.
 func (s *Statement) computeClosing(
 	ctx context.Context, selected statement.Range, proven *VerifiedBalances,
 ) (balances statement.AccountBalances, err error) {
@@ -245,6 +250,18 @@ func (s *Statement) computeClosing(
 	s.ActivationHeight = current.ActivationHeight
 	if err := s.resolveRange(ctx, selected); err != nil {
 		return nil, err
+	}
+	minSnapshotHeight := s.FirstHeight - 1
+	if hasOpenStart(selected) {
+		minSnapshotHeight = s.LastHeight // computeOpening may still raise FirstHeight.
+	}
+	if proven == nil {
+		if snapshot := s.findSnapshotBalances(ctx, minSnapshotHeight); snapshot != nil {
+			balances = snapshot
+		}
+	}
+	if s.ProvenHeight < s.LastHeight {
+		return balances, nil
 	}
 	for row, err := range s.listRows(ctx, s.LastHeight+1, s.ProvenHeight) {
 		if err != nil {
@@ -297,19 +314,31 @@ func (s *Statement) computeOpening(
 	}
 }
 
-// revertRows takes balances from LastHeight back to before FirstHeight.
-func (s *Statement) revertRows(ctx context.Context, balances statement.AccountBalances) error {
+// revertRows takes balances, a result of computeClosing, back to before FirstHeight. The rows above ProvenHeight lead
+// forward to Closing instead.
+func (s *Statement) revertRows(ctx context.Context, balances statement.AccountBalances) (err error) {
+	var closing statement.AccountBalances
+	if s.ProvenHeight < s.LastHeight {
+		closing = balances.Clone()
+	}
 	for row, err := range s.listRows(ctx, s.FirstHeight, s.LastHeight) {
 		if err != nil {
 			return err
 		}
-		balances[row.Address].RevertChange(row.Denom, row.Change)
+		if row.Height > s.ProvenHeight {
+			closing[row.Address].ApplyChange(row.Denom, row.Change)
+		} else {
+			balances[row.Address].RevertChange(row.Denom, row.Change)
+		}
 		if s.RowCount++; s.RowCount <= maxCachedStatementRows {
 			s.cachedRows = append(s.cachedRows, row)
 		}
 	}
 	s.OmitsVersion1Fees = !s.hasAllFeesFrom(s.FirstHeight)
-	return nil
+	if closing != nil {
+		s.Closing, s.AccountClosings, err = closing.ListCoins()
+	}
+	return err
 }
 
 // setOpening fails if the totals of balances differ from expected, which may be nil.

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"io"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/archive/layout"
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -83,4 +85,48 @@ func TestLedgerVerifiesAnOldBalanceProofAndRefusesRetiredKeys(t *testing.T) {
 	require.NoError(t, err)
 	_, err = n.kestrel.sdk.VerifyBalanceProof(n.ctx, files[1])
 	require.ErrorContains(t, err, "finalized another block")
+}
+
+func TestStatementWithABalanceSnapshotReadsOnlyItsRange(t *testing.T) {
+	n := startNetwork(t)
+	addresses := []protocol.Address{receiver, senderKey.Address(), {9}}
+	for range 6 {
+		commitDeposit(n.Kestrel)
+	}
+	n.Kestrel.CommitEmptyBlocks(300)
+	commitDeposit(n.Kestrel)
+	n.publishBlocks()
+	const snapshotHeight = 3
+	requests := []client.StatementRequest{
+		{FirstHeight: 2, LastHeight: 5}, {FirstHeight: 4, LastHeight: 5}, {FirstHeight: 2, LastHeight: 3}, {FirstHeight: 2, LastHeight: 2}, {LastHeight: 2},
+	}
+	var expected []*client.Statement
+	for _, request := range requests {
+		statement, err := n.kestrel.sdk.GetCombinedStatement(n.ctx, addresses, request)
+		require.NoError(t, err)
+		require.Equal(t, n.Kestrel.Height(), statement.ProvenHeight)
+		expected = append(expected, statement)
+	}
+	// The first two validators claim the state of another height.
+	for index, claimed := range [][2]uint64{{2, 6}, {snapshotHeight, 6}, {snapshotHeight, snapshotHeight}} {
+		require.NoError(t, n.kestrel.validators[index].store.PutBalances(claimed[0], func(output io.Writer) ([]byte, error) {
+			return layout.WriteBalances(output, n.Kestrel.GetBlock(claimed[1]).State.IndexedAccounts())
+		}))
+	}
+	n.openClient()
+	var hasLaterBlock atomic.Bool
+	injectFault(n.kestrel.validators, editResponses(func(page *proofrelayv1.GetBlockEventsResponse) {
+		if page.GetBlocks()[len(page.GetBlocks())-1].GetHeight() > 5 {
+			hasLaterBlock.Store(true)
+		}
+	}))
+	for index, request := range requests {
+		statement, err := n.kestrel.sdk.GetCombinedStatement(n.ctx, addresses, request)
+		require.NoError(t, err)
+		require.EqualValues(t, snapshotHeight, statement.ProvenHeight)
+		require.Equal(t, expected[index].AccountOpenings, statement.AccountOpenings)
+		require.Equal(t, expected[index].AccountClosings, statement.AccountClosings)
+		require.NotEqual(t, statement.Opening, statement.Closing)
+	}
+	require.False(t, hasLaterBlock.Load())
 }

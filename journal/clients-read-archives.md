@@ -15,7 +15,7 @@ Offline `verify` could not tell a genuine old proof from a forgery with retired 
 | A status that no index has | A retryable error; a scan | A scan of the validity window, and then up to the settlement. A complete scan also proves `not_included`. An ID alone has no window, and gives the error. |
 | When a proof is anchored | Always; only if the current set did not sign | Only then. Most files keep the formats that 0.3.0 opens. |
 | The exchange's pending ranges | Move the cursor back; read them once | Read them once. Release 0.3.0 stored no deposit IDs, so a second read would credit twice. |
-| A month's statement without later blocks | The gateway's index for the later rows; a saved balance proof | The saved proof. The index would let one gateway falsify both balances. Nodes keep no old balance trees, so without a saved proof the later blocks are still needed. |
+| A month's statement without later blocks | The gateway's index for the later rows; a saved balance proof | The saved proof. The index would let one gateway falsify both balances. [Balance snapshots](balance-snapshots.md) later made the saved proof unnecessary. |
 
 No speed was measured. The machine was shared, with a load average above 100. `TestLongRangeIsReadFromSegments` shows only that the API serves under two thirds of 900 blocks.
 
@@ -33,5 +33,5 @@ No speed was measured. The machine was shared, with a load average above 100. `T
 - `FollowEvents` reads one page of 256 blocks at a time, so it uses at most three of the reader's eight workers.
 - A balance proof file is not anchored. Offline it needs the network file of its time; `Ledger.VerifyBalanceProof` checks one of any age online.
 - No TypeScript test opens a proof under a seal.
-- The gateway's REST statement has no balances, and `balance --at` writes no proof file.
+- `balance --at` writes no proof file.
 - The TypeScript client reads no archive, and its offline check ignores what a checkpoint retires.

@@ -107,6 +107,9 @@ func (c Check) Run(ctx context.Context) (*CheckReport, error) {
 	if _, err = reader.checkSeries(ctx, query{anchor: c.Anchor, series: layout.Commits}, commits, report, advance, func(*Block) {}); err != nil {
 		return nil, err
 	}
+	if err := reader.checkBalances(ctx, c.Subject, c.Anchor, manifest.BalanceHeights, report); err != nil {
+		return nil, err
+	}
 	if err := reader.checkHashes(ctx, c.Subject, c.Anchor, report); err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -12,9 +13,13 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/archive"
+	"github.com/proofrelay/proofrelay/internal/archive/archivestore"
+	"github.com/proofrelay/proofrelay/internal/archive/layout"
 	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/lightclient"
@@ -80,4 +85,31 @@ func TestGatewayCopiesVersion4HistoryFromAMirrorByTheAccumulator(t *testing.T) {
 	response, err := g.GetTransferProof(ctx, connect.NewRequest(&proofrelayv1.GetTransferProofRequest{Id: status.ID.String()}))
 	require.NoError(t, err)
 	require.Equal(t, lightclient.OutcomeAcknowledged, verifyTransferProof(t, d.file, response.Msg.GetStatus().GetProof()).Outcome)
+}
+
+func TestGatewayCopiesABalanceSnapshotOfEachPeriod(t *testing.T) {
+	t.Parallel()
+	ctx := newTestContext(t)
+	const lastHeight = 100_000_010
+	network := startFakeNetwork(t, smallBlocks, 1)
+	network.setHeights(lastHeight-5, lastHeight)
+	directory := t.TempDir()
+	mirrored, err := archivestore.Open(vfs.Default, directory, network.getKestrelIdentity())
+	require.NoError(t, err)
+	for _, height := range []uint64{lastHeight - 2, lastHeight - 1} {
+		require.NoError(t, mirrored.PutBalances(height, func(output io.Writer) ([]byte, error) {
+			return layout.WriteBalances(output, network.ledgers[0].signer.GetBlock(1).State.IndexedAccounts())
+		}))
+	}
+	require.NoError(t, mirrored.Close())
+	mirror := httptest.NewServer(http.FileServer(http.Dir(directory)))
+	defer mirror.Close()
+	network.file.Ledgers[0].Archives = []string{mirror.URL}
+
+	g := startGateway(t, Options{Network: network.file})
+	source := archive.NewHTTPSource(g.url+"/kestrel"+archive.EndpointPath, g.httpClient)
+	require.NoError(t, poll.WaitUntil(ctx, 20*time.Millisecond, func() bool {
+		manifest, err := archive.ReadManifest(ctx, source, network.getKestrelIdentity())
+		return err == nil && len(manifest.BalanceHeights) == 1
+	}))
 }

@@ -157,6 +157,10 @@ func startFakeNetwork(t testing.TB, shape syntheticShape, lastHeight uint64) *fa
 	return n
 }
 
+func (n *fakeNetwork) getKestrelIdentity() protocol.LedgerIdentity {
+	return protocol.LedgerIdentity{NetworkID: n.file.NetworkID, LedgerID: "kestrel", GenesisVersion: n.file.GenesisVersion}
+}
+
 func (n *fakeNetwork) setHeights(first, last uint64) {
 	next := &retainedHeights{HeightRange: eventlog.HeightRange{First: first, Last: last}, changed: make(chan struct{})}
 	if previous := n.retained.Swap(next); previous != nil {

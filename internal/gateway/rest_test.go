@@ -168,6 +168,11 @@ func (d *gatewayDevnet) testREST(t *testing.T) {
 	require.Subset(t, deposit, jsonObject{"kind": "deposit", "change": "1000", "transaction_id": id, "time": credit["time"]})
 	require.Equal(t, lightclient.OutcomeCredited, verifyProofField(deposit))
 	require.Regexp(t, `^osprey:[0-9a-f]{40}:\d+$`, deposit["deposit_id"])
+	const balancesPath = "/v1/accounts/%s/statement?include_balances=true&first_height=%v&last_height=%v"
+	creditHeight := credit["height"].(float64)
+	require.Subset(t, rest.getObject(http.StatusOK, balancesPath, receiver, 1, creditHeight),
+		jsonObject{"opening_balances": []any{}, "closing_balances": balances["balances"]})
+	require.Subset(t, rest.getObject(http.StatusOK, balancesPath, receiver, 1, creditHeight-1), jsonObject{"opening_balances": []any{}, "closing_balances": []any{}})
 	const pagePath = "/v1/accounts/%s/statement?order=descending&limit=1&start_time=2020-01-01T00:00:00Z&memo=%s&cursor=%s"
 	page := rest.getObject(http.StatusOK, pagePath, deposit["counterparty"], url.QueryEscape(memo), "")
 	require.Subset(t, page["rows"].([]any)[0], jsonObject{"kind": "fee", "change": "-1001"})

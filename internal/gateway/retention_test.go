@@ -109,8 +109,7 @@ func TestRetentionKeepsTheSingleOldBlockOfAnUnsettledTransfer(t *testing.T) {
 	network.setHeights(lastHeight-20, lastHeight)
 	options := Options{Network: network.file, Directory: t.TempDir(), Retention: time.Millisecond}
 	// The export of an earlier release's database leaves such an archive, and no index.
-	identity := protocol.LedgerIdentity{NetworkID: network.file.NetworkID, LedgerID: "kestrel", GenesisVersion: network.file.GenesisVersion}
-	exported, err := archivestore.Open(vfs.Default, filepath.Join(options.Directory, "kestrel", "archive"), identity)
+	exported, err := archivestore.Open(vfs.Default, filepath.Join(options.Directory, "kestrel", "archive"), network.getKestrelIdentity())
 	require.NoError(t, err)
 	for height := uint64(1); height < lastHeight; height++ {
 		if block := network.ledgers[0].getBlock(height); height == savingHeight || height >= 300 {

@@ -68,6 +68,11 @@ func (s *State) Accounts() iter.Seq2[protocol.Address, []protocol.Coin] {
 	}
 }
 
+// IndexedAccounts is Accounts with denom indexes. The slice of balances is valid only until the next iteration.
+func (s *State) IndexedAccounts() iter.Seq2[protocol.Address, []bank.Balance] {
+	return s.balances.Accounts()
+}
+
 func (s *State) convertBalances(balances []bank.Balance) (coins []protocol.Coin) {
 	for _, balance := range balances {
 		coins = append(coins, protocol.Coin{Denom: s.table.Denoms[balance.DenomIndex].Name, Amount: balance.Amount})

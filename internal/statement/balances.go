@@ -30,6 +30,11 @@ func (b Balances) RevertChange(denom string, change *big.Int) {
 	b[denom].Sub(b[denom], change)
 }
 
+// ApplyChange adds a signed change of denom.
+func (b Balances) ApplyChange(denom string, change *big.Int) {
+	b.RevertChange(denom, new(big.Int).Neg(change))
+}
+
 // ListCoins returns the nonzero balances, sorted by denom.
 func (b Balances) ListCoins() (coins []protocol.Coin, err error) {
 	for _, denom := range slices.Sorted(maps.Keys(b)) {

@@ -51,9 +51,10 @@ type Store struct {
 	commits  *series
 	heads    *eventlog.BlockCache[*layout.Head]
 	// firstHeight is the height of the accumulator's first leaf, or 0 while it is unknown.
-	firstHeight   atomic.Uint64
-	dropsSegments atomic.Bool
-	converting    atomic.Pointer[eventlog.Ranges]
+	firstHeight    atomic.Uint64
+	dropsSegments  atomic.Bool
+	converting     atomic.Pointer[eventlog.Ranges]
+	balanceHeights atomic.Pointer[[]uint64]
 
 	// writeMutex serializes all changes, and guards the fields below.
 	writeMutex      sync.Mutex
@@ -104,7 +105,7 @@ func (s *Store) recoverFiles() (err error) {
 			return fmt.Errorf("%w: %w", ErrOtherLedger, cmp.Or(mismatchErr, err))
 		}
 	}
-	if err := s.loadCopiedBatchNames(); err != nil {
+	if err := cmp.Or(s.loadCopiedBatchNames(), s.loadBalanceHeights()); err != nil {
 		return err
 	}
 	return s.Sync()
@@ -282,7 +283,7 @@ func (s *Store) encodeManifest() []byte {
 		FormatVersion: layout.FormatVersion, NetworkID: s.identity.NetworkID, LedgerID: s.identity.LedgerID,
 		AccumulatorFirstHeight: s.firstHeight.Load(), DropsSegments: s.dropsSegments.Load(),
 		Blocks: layout.Heights(s.blocks.getRanges()), Commits: layout.Heights(s.commits.getRanges()),
-		CopiedBatchCount: int(s.listedBatchCount.Load()), Converting: layout.Heights(converting),
+		BalanceHeights: s.ListBalanceHeights(), CopiedBatchCount: int(s.listedBatchCount.Load()), Converting: layout.Heights(converting),
 	})
 	return append(encoded, '\n')
 }
@@ -312,7 +313,7 @@ func (s *Store) DropSegments(ranges ...eventlog.HeightRange) error {
 			continue
 		}
 		// The first sync closes the files.
-		err := cmp.Or(s.syncFiles(), s.blocks.dropSegments(dropped), s.commits.dropSegments(dropped), s.syncFiles())
+		err := cmp.Or(s.syncFiles(), s.blocks.dropSegments(dropped), s.commits.dropSegments(dropped), s.dropBalances(dropped), s.syncFiles())
 		if s.heads.Clear(); err != nil {
 			return err
 		}

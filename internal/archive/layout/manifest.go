@@ -26,6 +26,8 @@ type Manifest struct {
 	DropsSegments bool    `json:"drops_segments"`
 	Blocks        Heights `json:"blocks"`
 	Commits       Heights `json:"commits"`
+	// BalanceHeights are those of the balance snapshots.
+	BalanceHeights []uint64 `json:"balance_heights,omitempty"`
 	// CopiedBatchCount is the number of names in CopiedBatchListName.
 	CopiedBatchCount int `json:"copied_batch_count,omitempty"`
 	// Converting may hold blocks that the node has in the format of an earlier release, and has yet to add to Blocks.

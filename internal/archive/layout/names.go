@@ -94,7 +94,7 @@ func FormatCopiedBatchName(sourceHeight uint64, id protocol.BatchID) string {
 }
 
 var namePattern = regexp.MustCompile(`^(archive\.json|(segments|commits)/\d+/\d+\.(segment|partial)|batches/([\d-]+\.batch|list\.txt)|` +
-	`(accumulator|seals/[0-9a-f]{64})/(\d+/\d+\.hashes|seal\.json))$`)
+	`balances/\d+\.(accounts|index)|(accumulator|seals/[0-9a-f]{64})/(\d+/\d+\.hashes|seal\.json))$`)
 
 // IsValidName reports whether an archive can have a file of that name.
 func IsValidName(name string) bool { return namePattern.MatchString(name) }

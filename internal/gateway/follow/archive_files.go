@@ -6,6 +6,8 @@ import (
 
 	"github.com/proofrelay/proofrelay/internal/archive"
 	"github.com/proofrelay/proofrelay/internal/archive/archivestore"
+	"github.com/proofrelay/proofrelay/internal/archive/layout"
+	"github.com/proofrelay/proofrelay/internal/gateway/upstream"
 	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -57,4 +59,36 @@ func (f *Follower) storeSeals(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// copyBalances keeps a balance snapshot of each period in the archive, as far as other archives have them.
+func (f *Follower) copyBalances(ctx context.Context) error {
+	for delay := syncInterval; poll.Sleep(ctx, delay) == nil; delay = min(2*delay, maxRetryInterval) {
+		if tip := f.GetTip(); layout.GetBalancePeriod(f.Source.Schedule(), tip.Height) > 0 {
+			archives := f.Source.OpenArchives(ctx, f.Archives, tip.SetChanges)
+			for _, heights := range archives.BalanceHeights {
+				f.copyClaimedBalances(ctx, archives, heights)
+			}
+		}
+	}
+	return nil
+}
+
+// copyClaimedBalances tries one of heights in each period, so false claims cost little.
+func (f *Follower) copyClaimedBalances(ctx context.Context, archives *upstream.Archives, heights []uint64) {
+	schedule, triedPeriods := f.Source.Schedule(), make(map[uint64]bool)
+	for _, height := range heights {
+		period := layout.GetBalancePeriod(schedule, height)
+		if triedPeriods[period] || !f.Index.GetRanges().Contains(height) || !f.Index.Archive.NeedsBalances(schedule, height) {
+			continue
+		}
+		triedPeriods[period] = true
+		header, _, err := f.Index.ReadEvents(height)
+		if err == nil {
+			err = archives.CopyBalances(ctx, header, f.Index.Archive.PutBalances)
+		}
+		if err != nil {
+			f.logDownloadFailure(height, err)
+		}
+	}
 }

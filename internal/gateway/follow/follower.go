@@ -150,7 +150,7 @@ func (f *Follower) Run(ctx context.Context) error {
 		})
 	}
 	scrubArchive := func(ctx context.Context) error { return f.Index.Archive.RunScrub(ctx, f.reportDamage) }
-	for _, run := range []func(context.Context) error{f.Index.RunWriter, f.followRecentBlocks, f.maintainHistory, f.syncFiles, f.storeSeals, scrubArchive} {
+	for _, run := range []func(context.Context) error{f.Index.RunWriter, f.followRecentBlocks, f.maintainHistory, f.syncFiles, f.storeSeals, f.copyBalances, scrubArchive} {
 		group.Go(func() error {
 			if err := run(ctx); !errors.Is(err, context.Canceled) {
 				return err

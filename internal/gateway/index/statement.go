@@ -3,11 +3,13 @@ package index
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
+	"math/big"
 	"slices"
 	"time"
 
@@ -310,4 +312,43 @@ func (x *Index) completeRowGroup(rows []Row) error {
 		}
 	}
 	return nil
+}
+
+// maxSummedChanges bounds the work of SumChanges to a few seconds.
+const maxSummedChanges = 10_000_000
+
+// SumChanges returns the sum of the balance changes of address at heights, and their number. It fails with
+// eventlog.ErrPruned unless the index has them all.
+func (x *Index) SumChanges(ctx context.Context, address protocol.Address, heights eventlog.HeightRange) (sums statement.Balances, changeCount int, _ error) {
+	sums = make(statement.Balances)
+	if heights.IsEmpty() {
+		return sums, 0, nil
+	}
+	if err := x.WriteTail(); err != nil {
+		return nil, 0, err
+	}
+	query := StatementQuery{Address: address, Heights: heights}
+	if _, err := x.resolveHeights(query); err != nil {
+		return nil, 0, err
+	}
+	if first, err := x.readStamp(heights.First); err != nil || first.version == protocol.Version1 {
+		return nil, 0, cmp.Or(err, fmt.Errorf("the fees of height %d, of protocol version 1, are %w", heights.First, eventlog.ErrPruned))
+	}
+	err := x.disk.Scan(appendChangeBound(nil, &address, heights.First), appendChangeBound(nil, &address, heights.Last+1), func(key, value []byte) (bool, error) {
+		if changeCount++; changeCount > maxSummedChanges {
+			return false, protocol.Rejectf(protocol.CodeInvalidField, "include_balances", true,
+				"needs over %d balance changes; select a shorter range, or use the statement command", maxSummedChanges)
+		}
+		changes, err := query.selectChanges(key, value)
+		for index := range changes {
+			amount, _ := new(big.Int).SetString(changes[index].FormatSignedAmount(), 10)
+			sums.ApplyChange(changes[index].Denom, amount)
+		}
+		return true, cmp.Or(err, ctx.Err())
+	})
+	// PruneBelow shrinks the coverage before it deletes a row, so this shows that the scan missed none.
+	if err == nil && !x.GetRanges().Contains(heights.First) {
+		err = x.describeMissingHeight(heights.First)
+	}
+	return sums, changeCount, err
 }

@@ -1,6 +1,7 @@
 package rest
 
 import (
+	"context"
 	"math"
 	"net/http"
 	"time"
@@ -8,6 +9,8 @@ import (
 	"connectrpc.com/connect"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
+	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -44,6 +47,9 @@ type statementBody struct {
 	Rows              []rowBody `json:"rows"`
 	NextCursor        string    `json:"next_cursor,omitempty"`
 	OmitsVersion1Fees bool      `json:"omits_version1_fees"`
+	// These are nil unless they are requested and known.
+	OpeningBalances []protocol.Coin `json:"opening_balances,omitzero"`
+	ClosingBalances []protocol.Coin `json:"closing_balances,omitzero"`
 }
 
 type rowBody struct {
@@ -74,6 +80,7 @@ func (a *API) getStatement(request *http.Request) (*statementBody, error) {
 		Cursor:        query.readText("cursor"),
 		IncludeProofs: query.readChoice("include_proofs", "false", "true") == "true",
 	}
+	includesBalances := query.readChoice("include_balances", "false", "true") == "true"
 	if err := query.finishReading(); err != nil {
 		return nil, err
 	}
@@ -96,5 +103,19 @@ func (a *API) getStatement(request *http.Request) (*statementBody, error) {
 			Counterparty: row.GetCounterparty(), Memo: row.GetMemo(), DepositID: row.GetDepositId(), Proof: row.GetProof(),
 		}
 	}
+	if includesBalances && !body.OmitsVersion1Fees {
+		return body, a.addBalances(request.Context(), message.GetAddress(), body)
+	}
 	return body, nil
+}
+
+func (a *API) addBalances(ctx context.Context, addressText string, body *statementBody) error {
+	ledger, address, err := a.Ledgers.ParseAddress(addressText)
+	if err != nil {
+		return err
+	}
+	admission.EndRead(ctx) // The upstream request must not hold a slot for reads.
+	opening, closing, err := ledger.GetRangeBalances(ctx, address, eventlog.HeightRange{First: body.FirstHeight, Last: body.LastHeight})
+	body.OpeningBalances, body.ClosingBalances = append([]protocol.Coin{}, opening...), append([]protocol.Coin{}, closing...)
+	return err
 }

@@ -57,6 +57,10 @@ paths:
         - {name: limit, in: query, description: At most 100 with proofs., schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
         - {name: cursor, in: query, description: The `next_cursor` of the previous page of this address., schema: {type: string}}
         - {name: include_proofs, in: query, schema: {type: boolean, default: false}}
+        - name: include_balances
+          in: query
+          description: Adds the balances before and after the whole range, whatever the page and the `memo`. Ask for them with one page only.
+          schema: {type: boolean, default: false}
       responses:
         "200":
           description: The page.
@@ -256,6 +260,17 @@ components:
         rows: {type: array, items: {$ref: "#/components/schemas/Row"}}
         next_cursor: {type: string, description: Absent on the last page.}
         omits_version1_fees: {type: boolean, description: "The range starts in version 1 blocks, which do not record most fees."}
+        opening_balances: {$ref: "#/components/schemas/RangeBalances"}
+        closing_balances: {$ref: "#/components/schemas/RangeBalances"}
+    RangeBalances:
+      description: The nonzero balances. Present with `include_balances`, unless `omits_version1_fees` is set.
+      type: array
+      items:
+        type: object
+        required: [denom, amount]
+        properties:
+          denom: {type: string}
+          amount: {type: string, pattern: "^[0-9]+$"}
     Row:
       type: object
       required: [height, time, kind, denom, change]

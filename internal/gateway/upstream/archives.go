@@ -23,6 +23,8 @@ type Archives struct {
 	Claimed eventlog.Ranges
 	// Converting holds the heights that some of them may still add from the data of an earlier release.
 	Converting eventlog.Ranges
+	// BalanceHeights has the heights of the balance snapshots that each of them claims to have.
+	BalanceHeights [][]uint64
 	// HasEveryUpstream means that each upstream endpoint is among them.
 	HasEveryUpstream bool
 }
@@ -48,6 +50,7 @@ func (s *Source) OpenArchives(ctx context.Context, gateways []archive.Source, ch
 		if manifest != nil {
 			archives.Claimed = archives.Claimed.Merge(eventlog.Ranges(manifest.Blocks))
 			archives.Converting = archives.Converting.Merge(eventlog.Ranges(manifest.Converting))
+			archives.BalanceHeights = append(archives.BalanceHeights, manifest.BalanceHeights)
 			options.Sources = append(options.Sources, sources[index])
 		} else if index >= mirrorCount+len(gateways) {
 			archives.HasEveryUpstream = false

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/proofrelay/proofrelay/internal/archive/layout"
 	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/internal/validator/store"
@@ -141,6 +142,16 @@ func (c *checkpointer) writeCheckpoint(ctx context.Context, state *ledger.State)
 	})
 }
 
+// archiveBalances makes state the archive's balance snapshot of its period, unless that has one.
+func (c *checkpointer) archiveBalances(ctx context.Context, schedule protocol.Schedule, state *ledger.State) error {
+	if !c.store.GetArchive().NeedsBalances(schedule, state.Height()) {
+		return nil
+	}
+	return c.store.PutBalances(state.Height(), func(output io.Writer) ([]byte, error) {
+		return layout.WriteBalances(cancelableWriter{ctx, output}, state.IndexedAccounts())
+	})
+}
+
 // WriteCheckpoint writes a checkpoint of the latest state now.
 func (r *Replica) WriteCheckpoint(ctx context.Context) error {
 	return r.checkpoints.writeCheckpoint(ctx, r.state)
@@ -161,6 +172,10 @@ func (r *Replica) writeCheckpoints(ctx context.Context) error {
 				return err
 			}
 			r.options.Logger.Info("wrote checkpoint", "height", state.Height())
+			// Without the snapshot, statements only download more. The next checkpoint tries again.
+			if err := r.checkpoints.archiveBalances(ctx, r.options.Genesis.Schedule, state); err != nil && ctx.Err() == nil {
+				r.options.Logger.Warn("the balance snapshot is not written", "height", state.Height(), "error", err.Error())
+			}
 		case <-ctx.Done():
 			return nil
 		}

@@ -7,7 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/internal/archive"
 	"github.com/proofrelay/proofrelay/internal/ledger"
+	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -49,4 +51,19 @@ func TestValidatorsSelectTheSameHeightsAndWriteThemAtDifferentTimes(t *testing.T
 		require.Equal(t, expectedHeights[len(expectedHeights)-comparedCount:], selectedHeights[len(selectedHeights)-comparedCount:])
 		require.NotEqual(t, firstWriteHeights[len(firstWriteHeights)-comparedCount:], writeHeights[len(writeHeights)-comparedCount:])
 	}
+}
+
+func TestFirstCheckpointOfEachLaterPeriodBecomesABalanceSnapshot(t *testing.T) {
+	f := newDraftFixture(t)
+	f.CommitEmptyBlocks(9)
+	schedule := protocol.Schedule{BlockInterval: 25 * 24 * time.Hour / 4}
+	for height := uint64(1); height <= 9; height += 2 {
+		require.NoError(t, f.proposer.checkpoints.archiveBalances(t.Context(), schedule, f.GetBlock(height).State))
+	}
+	stored := f.proposer.checkpoints.store.GetArchive()
+	require.Equal(t, []uint64{5, 9}, stored.ListBalanceHeights())
+	reader := archive.NewReader(archive.ReaderOptions{Sources: []archive.Source{stored}})
+	balances, err := reader.ReadBalances(t.Context(), f.GetBlock(5).Header, []protocol.Address{ledgertest.DeriveAccountKey(0).PublicKey().Address()})
+	require.NoError(t, err)
+	require.NotEmpty(t, balances[0])
 }

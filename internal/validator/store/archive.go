@@ -55,6 +55,11 @@ func (s *Store) SetAccumulatorFirstHeight(firstHeight uint64) {
 	s.history.SetAccumulatorFirstHeight(firstHeight)
 }
 
+// PutBalances adds a balance snapshot to the archive.
+func (s *Store) PutBalances(height uint64, write archive.BalanceWriter) error {
+	return s.runOperation(func() error { return s.archive.PutBalances(height, write) })
+}
+
 // ScrubArchive slowly reads the whole archive until ctx ends, and turns what is damaged into gaps.
 func (s *Store) ScrubArchive(ctx context.Context) error {
 	return s.disk.RecordFailure(s.archive.RunScrub(ctx, s.reportDamage))
