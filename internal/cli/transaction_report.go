@@ -30,6 +30,12 @@ func newTransactionReport(ledger *client.Ledger, status *client.Status) *transac
 
 // queryTransactionReport also asks the ledgers why an unsettled transfer waits.
 func queryTransactionReport(ctx context.Context, ledger *client.Ledger, status *client.Status) *transactionReport {
+	status = statusreport.ResolveDeclineCause(status, func(key []byte, minHeight uint64) []byte {
+		if entry, err := ledger.Counterparty().GetStateEntry(ctx, key); err == nil && entry.Height >= minHeight {
+			return entry.Value
+		}
+		return nil
+	})
 	conditions := statusreport.QueryConditions(ctx, ledger, status)
 	return &transactionReport{Transaction: statusreport.NewTransaction(ledger, status, conditions)}
 }

@@ -166,12 +166,15 @@ func TestBrowserKeepsFocusSelectionAndScrollOnABusyAddress(t *testing.T) {
 
 	tab.waitForValue("[document.activeElement.blur(), getSelection().empty()].length", "2")
 	tab.waitForText("td .memo", "^(later ?){50}$")
-	tab.clickElement("#older")
+	require.NoError(t, chromedp.Do(tab.ctx, chromedp.SendKeys(chromedp.CSS("#older"), kb.Enter)))
 	tab.waitForText("td .memo", "^(later ){10}(earlier ?){40}$")
-	tab.clickElement("#older")
+	tab.waitForValue("document.activeElement.id", "older")
+	require.NoError(t, chromedp.Do(tab.ctx, chromedp.SendKeys(chromedp.CSS("#older"), kb.Enter)))
 	tab.waitForText("td .memo, .paging", "^(earlier ){19}invoice 7 ← Newest$")
+	tab.waitForValue("document.activeElement.id", "newest")
 	require.NoError(t, chromedp.Do(tab.ctx, chromedp.SendKeys(chromedp.CSS("#memo"), "invoice 7"+kb.Enter)))
 	tab.waitForText("td .memo, .paging", "^invoice 7$")
+	tab.waitForValue("document.activeElement.id", "memo")
 }
 
 func TestBrowserFitsANarrowScreenAndAcceptsPastedText(t *testing.T) {
@@ -182,8 +185,13 @@ func TestBrowserFitsANarrowScreenAndAcceptsPastedText(t *testing.T) {
 	transfer := n.newTransfer(strings.Repeat("W", protocol.MaxMemoSize))
 	transfer.Amount = protocol.NewAmount(999_999_999_999_903)
 	id := n.executeOperations(transfer)
-	tab.openPage(n.url, 390)
+	tab.openPage(n.url, 1280)
 	tab.waitForText("[aria-label^=Latest]", "999,999,999,999,903 uusd .* acknowledged")
+	// The long memo wraps, and no amount does.
+	tab.waitForValue(`[...document.querySelectorAll("[aria-label^=Latest] .coin > *")].map((part) =>
+		part.getBoundingClientRect().height < 2 * parseFloat(getComputedStyle(part).fontSize))`, "true,true")
+	tab.checkNothingIsClipped()
+	require.NoError(t, chromedp.Do(tab.ctx, chromedp.EmulateViewport(390, 740)))
 	tab.checkNothingIsClipped()
 	_, err := chromedp.Run(tab.ctx, chromedp.Evaluate[string](`document.body.innerHTML = "<b>markup</b>"`))
 	require.ErrorContains(t, err, "TrustedHTML")

@@ -190,6 +190,25 @@ func TestWaitingTransferNamesItsCause(t *testing.T) {
 	assert.Equal(t, []string{behindDeclinedID, declinedID}, declinedIDs)
 }
 
+func TestInflowLimitIsTheCauseOnAnOrderedChannel(t *testing.T) {
+	t.Parallel()
+	n := startWithoutRelayers(t)
+	n.openOrderedChannel()
+	limit := protocol.FlowLimit{WindowSeconds: 3600, MaxInflow: protocol.NewAmount(2_000_000)}
+	n.executeGovernance(n.Osprey, &protocol.Governance{
+		Action: protocol.ActionUpdateDenom, Denom: protocol.DenomParameters{Name: "kestrel/uusd", FlowLimit: limit},
+	})
+	n.saveOnChannel(1, "uusd", 100_000)
+	overLimitID, laterID := n.saveOnChannel(1, "uusd", 100_000), n.saveOnChannel(1, "uusd", 100_000)
+	n.startProcesses(devnet.RoleRelayer)
+	for id, expectedCause := range map[string]protocol.DeclineCause{overLimitID: protocol.DeclineOverLimit, laterID: protocol.DeclineOutOfOrder} {
+		waitForDocument(n, "/api/transactions/"+id, func(t *assert.CollectT, declined transactionResponse) {
+			require.NotNil(t, declined.Declined)
+			assert.Equal(t, expectedCause, declined.Declined.Cause)
+		})
+	}
+}
+
 func TestReferenceOfAnExpiredTransactionIsNotIncluded(t *testing.T) {
 	t.Parallel()
 	n := startWithoutRelayers(t, useExplorerCommand)

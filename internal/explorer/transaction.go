@@ -180,6 +180,11 @@ func (l *ledger) describeTransaction(
 		}
 	}
 	l.markHiddenCredit(status, scan)
+	status = statusreport.ResolveDeclineCause(status, func(key []byte, minHeight uint64) []byte {
+		admission.EndRead(ctx)
+		value, _ := l.counterparty.readState(ctx, key, minHeight) // The cause then stays unknown.
+		return value
+	})
 	health := statusreport.RouteHealth{Source: l.getHealth(), Destination: l.counterparty.getHealth()}
 	if statusreport.MayBeBlocked(status) && health.Destination == (statusreport.Health{}) {
 		if parameters, err := l.counterparty.GetRecentParameters(ctx); err == nil {

@@ -18,14 +18,23 @@ const maxScannedBatches = 64
 
 // isChannelClosed reports whether a refund is proven to have closed the channel of transfer before it.
 func (l *ledger) isChannelClosed(ctx context.Context, transfer *client.Status) bool {
-	channel, err := queryUpstream(ctx, l, func(ctx context.Context) (protocol.ChannelState, error) {
-		entry, err := l.Source.ProveState(ctx, protocol.BuildChannelKey(transfer.ChannelID), l.Source.GetTipHeight())
-		if err != nil {
-			return protocol.ChannelState{}, err
-		}
-		return protocol.DecodeChannelState(entry.Value)
-	})
+	value, err := l.readState(ctx, protocol.BuildChannelKey(transfer.ChannelID), 0)
+	if err != nil {
+		return false
+	}
+	channel, err := protocol.DecodeChannelState(value)
 	return err == nil && channel.ClosedAt <= transfer.Sequence
+}
+
+// readState returns the proven value of key at the known tip, and at least at minHeight. It is nil if key is absent.
+func (l *ledger) readState(ctx context.Context, key []byte, minHeight uint64) ([]byte, error) {
+	return queryUpstream(ctx, l, func(ctx context.Context) ([]byte, error) {
+		entry, err := l.Source.ProveState(ctx, key, max(minHeight, l.Source.GetTipHeight()))
+		if err != nil {
+			return nil, err
+		}
+		return entry.Value, nil
+	})
 }
 
 // inspectSavedTransfer adds to status what the transfer waits for. It returns nil unless the channel is ordered.

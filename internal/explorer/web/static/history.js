@@ -15,6 +15,23 @@ document.addEventListener("click", ({ target, detail: clickCount }) => {
 history.scrollRestoration = "manual";
 
 /**
+ * Call this before switchView. The result moves the keyboard's focus to the same control of the next view, once that has
+ * loaded. The first and the last page each lack one paging link, so the other stands in for it.
+ * @param {HTMLElement} viewElement
+ */
+export function captureFocus(viewElement) {
+  const focused = activatedLink ?? viewElement.querySelector(":focus-visible");
+  let pendingId = focused?.id;
+  return () => {
+    if (pendingId && document.activeElement === document.body) {
+      const control = document.getElementById(pendingId) ?? (focused?.closest(".paging") && viewElement.querySelector(".paging a"));
+      /** @type {HTMLElement | null | undefined} */ (control)?.focus({ preventScroll: true });
+    }
+    pendingId = undefined;
+  };
+}
+
+/**
  * Saves the contents of viewElement, and replaces them by those of the current history entry or, for a new
  * entry, by placeholder.
  * @param {HTMLElement} viewElement

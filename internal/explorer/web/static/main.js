@@ -4,7 +4,7 @@ import { renderAccount } from "./account.js";
 import { renderNote, setDenoms } from "./components.js";
 import { patchChildren } from "./dom.js";
 import { abbreviateIdentifier, escapeControlCharacters } from "./format.js";
-import { switchView } from "./history.js";
+import { captureFocus, switchView } from "./history.js";
 import { renderOverview } from "./overview.js";
 import { InputError, parseQuery } from "./query.js";
 import { renderTransaction } from "./transaction.js";
@@ -102,12 +102,14 @@ function showError(message) {
 async function refreshView(parameters, signal) {
   const placeholder = renderNote("Loading…");
   showError("");
+  const restoreFocus = captureFocus(viewElement);
   switchView(viewElement, placeholder);
   while (!signal.aborted) {
     try {
       const contents = await loadView(parameters, signal);
       signal.throwIfAborted();
       patchChildren(viewElement, contents);
+      restoreFocus();
       showError("");
     } catch (error) {
       placeholder.remove();
