@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto"
 	"crypto/ed25519"
+	"slices"
 
 	"github.com/proofrelay/proofrelay/externalsigner"
 	"github.com/proofrelay/proofrelay/internal/parallel"
@@ -65,7 +66,7 @@ func signExternally(
 	signed := make([]protocol.SignedTransaction, len(transactions))
 	for index, signature := range signatures {
 		if refusals[index] == nil {
-			signed[index] = append(messages[index], signature...)
+			signed[index] = slices.Concat(messages[index], signature)
 		}
 	}
 	return signed, refusals, nil

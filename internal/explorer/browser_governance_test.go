@@ -18,7 +18,7 @@ func TestBrowserShowsPausesQuotasAndTheCauseOfADecline(t *testing.T) {
 	tab := openTab(t)
 	n := startWithoutRelayers(t)
 	n.startProcesses(devnet.RoleRelayer)
-	tab.openPage(n.url, 1280)
+	tab.openPage(n.url)
 	n.executeGovernance(n.Kestrel, &protocol.Governance{
 		Action: protocol.ActionUpdateDenom, Denom: protocol.DenomParameters{Name: "ukes", Paused: true},
 	})
@@ -61,7 +61,7 @@ func TestBrowserWarnsOfUnbackedVouchers(t *testing.T) {
 	n.Executable = executable
 	require.NoError(t, n.Up(n.newContext()))
 	n.waitForDetail(n.executeOperations(n.newTransferToSelf("uusd", 1000)), "^the credit was proven")
-	tab.openPage(n.url, 1280)
+	tab.openPage(n.url)
 	const badgeSelector = "[aria-label^=Escrow] [data-key='kestrel uusd'] .badge"
 	tab.waitForText(badgeSelector, "^backed$")
 

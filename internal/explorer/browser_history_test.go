@@ -23,13 +23,13 @@ func TestBrowserShowsAllHistoryAndEarningsAfterARestart(t *testing.T) {
 	n := startWithoutRelayers(t)
 	n.startProcesses(devnet.RoleRelayer)
 	n.saveNumberedTransfers(transferCount)
-	tab.openPage(n.url, 1280)
+	tab.openPage(n.url)
 	tab.waitForText("[aria-label^=Relayer] tbody", earningsPattern)
 
 	n.killProcesses(n.server)
 	n.startProcesses(devnet.RoleGateway)
 	require.NoError(t, n.WaitUntilReady(n.newContext()))
-	tab.openPage(n.url, 1280)
+	tab.openPage(n.url)
 	tab.waitForText("[aria-label^=Relayer] tbody", earningsPattern)
 
 	tab.submitQuery(n.sender)
@@ -66,7 +66,7 @@ func TestBrowserFindsAWaitingTransferBehindOtherTraffic(t *testing.T) {
 		n.executeOperations(n.newTransferToSelf("uusd", 1))
 	}
 	n.waitForBacklog(batchCount + 1)
-	tab.openPage(n.url+"/#q="+n.receiver, 1280)
+	tab.openPage(n.url+"/#q="+n.receiver)
 	tab.waitForText("td .memo, td .badge", "^waiting saved$")
 }
 
@@ -75,7 +75,7 @@ func TestBrowserUpdatesTheHistoryAfterAClickAndBack(t *testing.T) {
 	tab := openTab(t)
 	n := startWithoutRelayers(t)
 	n.executeOperations(n.newTransfer("earlier"))
-	tab.openPage(n.url+"/#q="+n.sender, 1280)
+	tab.openPage(n.url+"/#q="+n.sender)
 	tab.waitForText("td .memo", "^earlier$")
 	require.NoError(t, chromedp.Do(tab.ctx, chromedp.Click(chromedp.CSS("td[data-title=ID] a"))))
 	tab.waitForText(".timeline", "^Saved")

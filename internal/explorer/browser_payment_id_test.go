@@ -15,7 +15,7 @@ func TestBrowserFindsACancelByItsPaymentID(t *testing.T) {
 	tab := openTab(t)
 	n := startWithoutRelayers(t)
 	tab.checkConsoleIsEmpty(func() {
-		tab.openPage(n.url, 1280)
+		tab.openPage(n.url)
 		tab.submitQuery(n.sender)
 		tab.waitForText("#payment-id-search button", "^Find$")
 		tab.waitForValue(`document.getElementById("payment-id").value = "Order #7"`, "Order #7")

@@ -101,9 +101,9 @@ func (b browserTab) checkConsoleIsEmpty(browse func()) {
 	}
 }
 
-func (b browserTab) openPage(url string, width int64) {
+func (b browserTab) openPage(url string) {
 	b.t.Helper()
-	require.NoError(b.t, chromedp.Do(b.ctx, chromedp.EmulateViewport(width, 740), chromedp.Navigate(url)))
+	require.NoError(b.t, chromedp.Do(b.ctx, chromedp.EmulateViewport(1280, 740), chromedp.Navigate(url)))
 }
 
 func (b browserTab) clickElement(selector string) {

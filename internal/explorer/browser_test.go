@@ -23,7 +23,7 @@ func TestBrowserFollowsTransfersToTheirOutcome(t *testing.T) {
 	tab := openTab(t)
 	n := startWithoutRelayers(t)
 	tab.checkConsoleIsEmpty(func() {
-		tab.openPage(n.url, 1280)
+		tab.openPage(n.url)
 		expiredID := n.saveExpiredTransfer()
 		deliveredID := n.executeOperations(n.newTransfer(markupMemo + "\u202e"))
 		tab.waitForText("[aria-label=Backlog] .legend", "kestrel → osprey 2 osprey → kestrel 0")
@@ -79,7 +79,7 @@ func TestBrowserShowsFrozenStalledAndHungLedgers(t *testing.T) {
 	n := startWithoutRelayers(t, func(options *devnet.Options) { options.Ledgers[1].ValidatorCount = 4 })
 	sendID := n.executeOperations(&protocol.Send{Payment: n.newTransfer("").Payment})
 	transferID := n.executeOperations(n.newTransfer(""))
-	tab.openPage(n.url, 1280)
+	tab.openPage(n.url)
 	checkCause := func(expectedBadge, detailPattern string) {
 		t.Helper()
 		tab.clickElement(".brand")
@@ -112,7 +112,7 @@ func TestBrowserLooksUpAPastedReference(t *testing.T) {
 	t.Parallel()
 	tab := openTab(t)
 	n := startWithoutRelayers(t)
-	tab.openPage(n.url, 1280)
+	tab.openPage(n.url)
 	tab.submitQuery(fmt.Sprintf(`{"reference":"%s"}`, n.signUnsentTransfer()))
 	tab.waitForText(".badge", "^not_included$")
 }
@@ -121,7 +121,7 @@ func TestBrowserNamesTheExpiredPacketThatClosedAnOrderedChannel(t *testing.T) {
 	t.Parallel()
 	tab := openTab(t)
 	n := startWithoutRelayers(t)
-	tab.openPage(n.url, 1280)
+	tab.openPage(n.url)
 	n.openOrderedChannel()
 	n.saveOnChannel(1, "uusd", 1)
 	tab.submitQuery(n.saveOnChannel(1, "uusd", 100_000))
@@ -142,7 +142,7 @@ func TestBrowserKeepsFocusSelectionAndScrollOnABusyAddress(t *testing.T) {
 	}
 	sendPayments("invoice 7", 1)
 	sendPayments("earlier", 59)
-	tab.openPage(n.url+"/#q="+n.sender, 1280)
+	tab.openPage(n.url+"/#q="+n.sender)
 	tab.waitForText(".balances", "999,999,909,998,200 uusd")
 	tab.waitForText("td .memo", "^(earlier ?){50}$")
 	tab.waitForValue(`(() => {
@@ -185,7 +185,7 @@ func TestBrowserFitsANarrowScreenAndAcceptsPastedText(t *testing.T) {
 	transfer := n.newTransfer(strings.Repeat("W", protocol.MaxMemoSize))
 	transfer.Amount = protocol.NewAmount(999_999_999_999_903)
 	id := n.executeOperations(transfer)
-	tab.openPage(n.url, 1280)
+	tab.openPage(n.url)
 	tab.waitForText("[aria-label^=Latest]", "999,999,999,999,903 uusd .* acknowledged")
 	// The long memo wraps, and no amount does.
 	tab.waitForValue(`[...document.querySelectorAll("[aria-label^=Latest] .coin > *")].map((part) =>
@@ -229,7 +229,7 @@ func TestBrowserShowsPrunedHistory(t *testing.T) {
 	n.startProcesses(devnet.RoleExplorer)
 	waitForDocument(n, "/api/overview", func(t *assert.CollectT, report overviewResponse) { assert.NotEmpty(t, report.Backing) })
 
-	tab.openPage(n.url+"/#q="+id, 1280)
+	tab.openPage(n.url+"/#q="+id)
 	tab.waitForText(".detail", `does not prove that it failed; no archive that this server reaches has the blocks of kestrel below height \d+`)
 	tab.submitQuery(n.sender)
 	tab.waitForText(".coverage", "Earlier blocks of kestrel are not copied yet")
