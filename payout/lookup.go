@@ -21,7 +21,7 @@ func (p *Payer) refreshEntries(ctx context.Context, entries []*Entry) (unusedHei
 		return math.MaxUint64, nil
 	}
 	if p.firstPaymentIDHeight == 0 {
-		if p.firstPaymentIDHeight, err = queryFirstPaymentIDHeight(ctx, p.options.Ledger); err != nil {
+		if p.firstPaymentIDHeight, err = QueryFirstPaymentIDHeight(ctx, p.options.Ledger); err != nil {
 			return 0, err
 		}
 	}
@@ -108,8 +108,8 @@ func (p *Payer) findEarlierPayments(ctx context.Context, entries []*Entry) error
 	return cmp.Or(err, historyErr)
 }
 
-// queryFirstPaymentIDHeight returns 1 for a ledger that began at protocol version 4.
-func queryFirstPaymentIDHeight(ctx context.Context, ledger *client.Ledger) (uint64, error) {
+// QueryFirstPaymentIDHeight returns the first height of ledger that accepts payment IDs, which is 1 if it began at protocol version 4.
+func QueryFirstPaymentIDHeight(ctx context.Context, ledger *client.Ledger) (uint64, error) {
 	entry, err := ledger.GetStateEntry(ctx, protocol.BuildVersionKey())
 	if err != nil {
 		return 0, err
@@ -135,7 +135,7 @@ func (p *Payer) checkOtherLedger(ctx context.Context) error {
 		return err
 	}
 	other := p.options.Ledger.Counterparty()
-	if _, err := queryFirstPaymentIDHeight(ctx, other); err != nil {
+	if _, err := QueryFirstPaymentIDHeight(ctx, other); err != nil {
 		return err
 	}
 	if err := other.CheckPaymentIDs(ctx); err != nil {

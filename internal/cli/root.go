@@ -106,6 +106,7 @@ func (a *application) newRootCommand() *cobra.Command {
 		a.newRelayerCommand(),
 		a.newGatewayCommand(),
 		a.newExplorerCommand(),
+		a.newCustodyCommand(),
 	)
 	addHelpGroup(root, "Move and track tokens:",
 		a.newKeysCommand(), a.newTransferCommand(), a.newSendCommand(), a.newSubmitCommand(), a.newCancelCommand(),
@@ -124,7 +125,7 @@ func (a *application) newRootCommand() *cobra.Command {
 func (a *application) validateFlags(command *cobra.Command, _ []string) error {
 	err := errors.Join(command.ValidateRequiredFlags(), command.ValidateFlagGroups())
 	a.commandStarted = err == nil
-	if slices.Contains([]string{"validator", "relayer", "gateway", "explorer"}, command.Name()) {
+	if slices.Contains([]string{"validator", "relayer", "gateway", "explorer", "custody"}, command.Name()) {
 		telemetry.IgnoreHangupSignals()
 	}
 	return err

@@ -8,6 +8,7 @@ import (
 	"os/user"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -69,6 +70,12 @@ func (p *Postgres) StartStandby() *Postgres {
 // GetFailoverURL returns a URL that selects whichever of p and standby accepts writes.
 func (p *Postgres) GetFailoverURL(standby *Postgres) string {
 	return fmt.Sprintf("postgres://custody@/postgres?host=%s,%s", p.directory, standby.directory)
+}
+
+// AwaitReplication returns once a standby has every commit that primary had at the call.
+func (p *Postgres) AwaitReplication(primary *Postgres) {
+	query := fmt.Sprintf("SELECT pg_last_wal_replay_lsn() >= '%s'", strings.TrimSpace(primary.RunSQL("SELECT pg_current_wal_flush_lsn()")))
+	require.Eventually(p.t, func() bool { return p.RunSQL(query) == "t\n" }, time.Minute, 10*time.Millisecond)
 }
 
 // StopReplication makes a standby miss every later commit.

@@ -14,10 +14,14 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 )
 
 // ErrUnavailable wraps every failure of the database itself. After it, a Write may or may not have been committed.
 var ErrUnavailable = errors.New("the database is unavailable")
+
+// ErrConstraint is the ErrUnavailable of a batch that violated a constraint, and so changed nothing.
+var ErrConstraint = fmt.Errorf("%w", ErrUnavailable)
 
 // Row is one row of a result. It is valid only during the call that receives it.
 type Row interface {
@@ -49,11 +53,19 @@ type driver interface {
 	runBatch(ctx context.Context, statements []statement, isWrite bool) error
 	// getSchemaLock returns a statement that excludes the migrations of other processes, or "" if every write does.
 	getSchemaLock() string
+	isConstraintError(err error) bool
 	close() error
 }
 
 // DB is a pool of connections. It is safe for concurrent use, and reconnects by itself.
-type DB struct{ driver driver }
+type DB struct {
+	driver       driver
+	failureCount atomic.Uint64
+}
+
+// CountFailures returns how many batches have failed for another reason than a constraint or their context. Each may have
+// been a failover, which the reconnection hides from other callers.
+func (db *DB) CountFailures() uint64 { return db.failureCount.Load() }
 
 // IsURL reports whether Open treats location as a PostgreSQL URL.
 func IsURL(location string) bool { return strings.Contains(location, "://") }
@@ -68,7 +80,7 @@ func Open(ctx context.Context, location string) (*DB, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &DB{opened}, nil
+	return &DB{driver: opened}, nil
 }
 
 // Close closes all connections.
@@ -105,7 +117,10 @@ func (db *DB) runBatch(ctx context.Context, batch *Batch, isWrite bool) error {
 		return nil
 	case ctx.Err() != nil:
 		return ctx.Err()
+	case db.driver.isConstraintError(err):
+		return fmt.Errorf("%w: %w", ErrConstraint, err)
 	default:
+		db.failureCount.Add(1)
 		return fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
 }

@@ -32,7 +32,7 @@ func TestBothDatabasesBehaveAlike(t *testing.T) {
 		batch = database.Batch{}
 		batch.Exec(insert, 1, "new", nil)
 		batch.Exec(insert, 1, "007", nil)
-		require.ErrorIs(t, db.Write(t.Context(), &batch), database.ErrUnavailable)
+		require.ErrorIs(t, db.Write(t.Context(), &batch), database.ErrConstraint)
 		require.Error(t, db.Query(t.Context(), nil, insert, 1, "read", nil), "a read must not write")
 
 		var count int

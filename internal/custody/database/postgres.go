@@ -24,7 +24,7 @@ const (
 	postgresConnectTimeout = 2 * time.Second
 	postgresConnections    = 16
 
-	readOnlyTransactionCode = "25006"
+	constraintErrorClass = "23"
 )
 
 // postgresSettings make the server release the locks of a client whose host fails in the middle of a batch.
@@ -111,6 +111,11 @@ func (d *postgresDriver) getSchemaLock() string {
 	return `SELECT pg_advisory_xact_lock(hashtext('proofrelay custody schema'))`
 }
 
+func (d *postgresDriver) isConstraintError(err error) bool {
+	failure, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && strings.HasPrefix(failure.Code, constraintErrorClass)
+}
+
 func (d *postgresDriver) runBatch(parent context.Context, statements []statement, isWrite bool) error {
 	ctx, cancel := context.WithCancel(parent)
 	defer cancel()
@@ -134,15 +139,20 @@ func (d *postgresDriver) runBatch(parent context.Context, statements []statement
 		})
 	}
 	batch.Queue("COMMIT")
-	err := d.pool.SendBatch(ctx, &batch).Close()
+	err := d.pool.AcquireFunc(ctx, func(connection *pgxpool.Conn) error {
+		err := connection.SendBatch(ctx, &batch).Close()
+		if d.isConstraintError(err) {
+			_, _ = connection.Exec(ctx, "ROLLBACK") // Otherwise the pool closes the connection.
+		}
+		return err
+	})
 	if err == nil || parent.Err() != nil {
 		return err
 	}
-	if serverErr, ok := errors.AsType[*pgconn.PgError](err); ok && serverErr.Code == readOnlyTransactionCode {
-		d.pool.Reset() // The server has become a standby.
+	if !d.isConstraintError(err) {
+		d.pool.Reset() // After a failover, each other connection would fail or time out too.
 	}
 	if ctx.Err() != nil {
-		d.pool.Reset() // The other connections would each time out too.
 		return fmt.Errorf("the server sent nothing for %s", postgresTimeout)
 	}
 	return err

@@ -9,7 +9,8 @@ import (
 	"os"
 	"path/filepath"
 
-	_ "modernc.org/sqlite" // Registers the driver "sqlite".
+	"modernc.org/sqlite"
+	sqlite3 "modernc.org/sqlite/lib"
 )
 
 const sqliteReaderCount = 4
@@ -50,6 +51,12 @@ func openSQLite(ctx context.Context, path string) (driver, error) {
 func (d *sqliteDriver) close() error { return errors.Join(d.readers.Close(), d.writer.Close()) }
 
 func (d *sqliteDriver) getSchemaLock() string { return "" }
+
+func (d *sqliteDriver) isConstraintError(err error) bool {
+	const primaryCodeMask = 0xff
+	failure, ok := errors.AsType[*sqlite.Error](err)
+	return ok && failure.Code()&primaryCodeMask == sqlite3.SQLITE_CONSTRAINT
+}
 
 func (d *sqliteDriver) runBatch(ctx context.Context, statements []statement, isWrite bool) error {
 	pool := d.readers

@@ -52,6 +52,8 @@ func convertError(err error) *Error {
 		return &Error{http.StatusServiceUnavailable, CodeUnavailable, database.ErrUnavailable.Error()}
 	case errors.Is(err, client.ErrUnavailable), errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
 		return &Error{http.StatusServiceUnavailable, CodeUnavailable, err.Error()}
+	case errors.Is(err, client.ErrHistoryPruned):
+		return &Error{http.StatusGone, "history_pruned", err.Error()}
 	case protocol.GetRejectionCode(err) != "":
 		return &Error{http.StatusBadRequest, CodeInvalidRequest, err.Error()}
 	default:

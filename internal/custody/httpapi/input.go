@@ -16,7 +16,7 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// DecodeBody reads one JSON value of at most maxSize bytes into destination. It refuses unknown fields.
+// DecodeBody reads one JSON object of at most maxSize bytes into destination. It refuses unknown and repeated fields.
 func DecodeBody(request *http.Request, maxSize int64, destination any) error {
 	body, err := io.ReadAll(io.LimitReader(request.Body, maxSize+1))
 	switch {
@@ -27,7 +27,8 @@ func DecodeBody(request *http.Request, maxSize int64, destination any) error {
 	case !utf8.Valid(body):
 		return Invalidf("the body is not UTF-8")
 	}
-	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(body, []byte("\uFEFF"))))
+	body = bytes.TrimPrefix(body, []byte("\uFEFF"))
+	decoder := json.NewDecoder(bytes.NewReader(body))
 	decoder.DisallowUnknownFields()
 	err = decoder.Decode(destination)
 	if mismatch, ok := errors.AsType[*json.UnmarshalTypeError](err); ok && mismatch.Field != "" {
@@ -37,6 +38,27 @@ func DecodeBody(request *http.Request, maxSize int64, destination any) error {
 	}
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
 		return Invalidf("the body continues after its JSON value")
+	}
+	return checkDistinctFields(body)
+}
+
+// checkDistinctFields refuses a valid JSON object that has a field twice. Decoding would take the last value, whereas a proxy
+// that approves requests may take the first.
+func checkDistinctFields(body []byte) error {
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	if start, _ := decoder.Token(); start != json.Delim('{') {
+		return Invalidf("the body is not a JSON object")
+	}
+	var names []string
+	for decoder.More() {
+		token, _ := decoder.Token()
+		name, _ := token.(string)
+		if slices.ContainsFunc(names, func(other string) bool { return strings.EqualFold(name, other) }) {
+			return Invalidf("the body has the field %s twice", protocol.QuoteText(name))
+		}
+		if names = append(names, name); decoder.Decode(new(json.RawMessage)) != nil {
+			return Invalidf("field %s has no value", protocol.QuoteText(name))
+		}
 	}
 	return nil
 }

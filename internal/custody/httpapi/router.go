@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/json"
+	"io"
 	"log/slog"
 	"net/http"
 	"slices"
@@ -55,6 +56,40 @@ func NewRouter(tokens []string, logger *slog.Logger, registerer prometheus.Regis
 
 // Handle adds a route such as "PUT /v1/withdrawals/{id}". It must not be called once the router serves.
 func (r *Router) Handle(route string, handler Handler) {
+	r.addRoute(route, r.wrapHandler(route, handler))
+}
+
+// HandleStream adds a route without a RequestTimeout, whose handler writes its own JSON. An error before the first write gets
+// the usual response. A later one aborts the connection, so that no client takes a part for the whole.
+func (r *Router) HandleStream(route string, handler func(request *http.Request, output io.Writer) error) {
+	r.addRoute(route, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		output := &streamWriter{ResponseWriter: writer, start: func() { r.writeHeader(writer, route, http.StatusOK) }}
+		if err := handler(request, output); err != nil && output.start != nil {
+			r.writeError(writer, route, err)
+		} else if err != nil {
+			r.logger.Warn("aborted a response", "route", route, "error", err)
+			panic(http.ErrAbortHandler)
+		}
+	}))
+}
+
+type streamWriter struct {
+	http.ResponseWriter
+	// start is nil after the first write.
+	start func()
+}
+
+func (w *streamWriter) Write(data []byte) (int, error) {
+	if w.start != nil {
+		w.start()
+		w.start = nil
+	}
+	// A client that stops reading must not keep the handler. A writer without deadlines has no such client.
+	_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(RequestTimeout))
+	return w.ResponseWriter.Write(data)
+}
+
+func (r *Router) addRoute(route string, handler http.Handler) {
 	method, path, _ := strings.Cut(route, " ")
 	if r.methods[path] == nil {
 		refuse := r.wrapHandler("unknown", func(*http.Request) (int, any, error) {
@@ -66,7 +101,7 @@ func (r *Router) Handle(route string, handler Handler) {
 		})
 	}
 	r.methods[path] = append(r.methods[path], method)
-	r.mux.Handle(route, r.wrapHandler(route, handler))
+	r.mux.Handle(route, handler)
 }
 
 // ListRoutes returns the arguments of Handle, sorted.
@@ -123,10 +158,14 @@ func (r *Router) writeError(writer http.ResponseWriter, route string, err error)
 }
 
 func (r *Router) writeResponse(writer http.ResponseWriter, route string, status int, body any) {
+	r.writeHeader(writer, route, status)
+	_ = json.NewEncoder(writer).Encode(body) // It fails only if the client has left.
+}
+
+func (r *Router) writeHeader(writer http.ResponseWriter, route string, status int) {
 	r.requests.WithLabelValues(route, strconv.Itoa(status)).Inc()
 	writer.Header().Set("Content-Type", "application/json")
 	writer.Header().Set("Cache-Control", "no-store")
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
 	writer.WriteHeader(status)
-	_ = json.NewEncoder(writer).Encode(body) // It fails only if the client has left.
 }

@@ -162,7 +162,9 @@ func (s *Sweeper) runTasks(ctx context.Context, tasks []*events.Task, submitTime
 		return err
 	}
 	signed, failures := make([][]protocol.SignedTransaction, len(accounts)), make([]error, len(accounts))
-	parallel.ForEach(len(accounts), func(index int) { signed[index], failures[index] = s.signSweeps(ctx, accounts[index], balances[index], prices) })
+	parallel.ForEach(len(accounts), func(index int) {
+		signed[index], failures[index] = s.signSweeps(ctx, accounts[index], balances[index], prices)
+	})
 	err = s.submitSweeps(ctx, slices.Concat(signed...))
 	for index, a := range accounts {
 		if len(signed[index]) > 0 {

@@ -1,0 +1,388 @@
+package custody
+
+import (
+	"encoding/base64"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/custody/custodytest"
+	"github.com/proofrelay/proofrelay/internal/devnet"
+	"github.com/proofrelay/proofrelay/internal/devnet/devnettest"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+const dailyLimitSettings = "limits = [{ledger = 'kestrel', denom = 'uusd', per_day = '100'}]"
+
+func TestService(t *testing.T) {
+	network := devnettest.Start(t, func(options *devnet.Options) { options.GatewayCount = 1 })
+	// A daily total starts again at midnight.
+	if untilMidnight := time.Until(time.Now().Truncate(24 * time.Hour).Add(24 * time.Hour)); untilMidnight < testTimeout {
+		time.Sleep(untilMidnight + 5*time.Second)
+	}
+	runOnWallet := func(name string, test func(*testing.T, *testWallet)) {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, newTestWallet(t, network, 100_000))
+		})
+	}
+	for name, test := range map[string]func(*testing.T, *testWallet, string){
+		"an ID pays once": testPaysOnce,
+		"an unfunded withdrawal waits or is cancelled": testWaitsOrCancels,
+		"a restart resumes open withdrawals":           testResumesAfterRestart,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			custodytest.RunOnEachDatabase(t, func(t *testing.T, location string) { test(t, newTestWallet(t, network, 100_000), location) })
+		})
+	}
+	runOnWallet("a bad request changes nothing", testRefusesBadRequests)
+	runOnWallet("every route matches the OpenAPI document", testMatchesDescription)
+	runOnWallet("a lost database changes no answer", testSurvivesLostDatabase)
+	runOnWallet("a forgotten transaction binds its ID and counts", testWaitsForForgottenTransaction)
+	runOnWallet("payments of other programs are recognized", testRecognizesOtherPrograms)
+	runOnWallet("limits hold across replicas", testSharesLimits)
+	runOnWallet("a killed replica is taken over", testTakesOverKilledReplica)
+	runOnWallet("a promoted standby has lost commits", testSurvivesLossyFailover)
+}
+
+func testPaysOnce(t *testing.T, w *testWallet, location string) {
+	r := w.startReplica(location, "")
+	bodies := map[string]string{
+		"send": w.buildBody("kestrel", "kestrel", 1), "Transfer": w.buildBody("kestrel", "osprey", 10), url.PathEscape("a/ü 1"): w.buildBody("osprey", "kestrel", 100),
+	}
+	var requests sync.WaitGroup
+	for id, body := range bodies {
+		for range 3 {
+			requests.Go(func() { assert.Equal(t, "paid", r.awaitOutcome(http.MethodPut, id, body)) })
+		}
+	}
+	requests.Wait()
+	for _, body := range []string{
+		w.buildBody("kestrel", "kestrel", 2), w.buildBody("kestrel", "osprey", 1), w.buildBody("osprey", "kestrel", 1),
+		strings.Replace(bodies["send"], "{", `{"memo": "",`, 1),
+	} {
+		require.Equal(t, "conflict", r.awaitOutcome(http.MethodPut, "send", body), body)
+	}
+	require.Equal(t, "conflict", r.awaitOutcome(http.MethodPut, "SEND", strings.Replace(bodies["send"], "{", `{"memo": "send",`, 1)))
+	require.Equal(t, "too_late", r.awaitOutcome(http.MethodDelete, "send", ""))
+	require.ElementsMatch(t, []string{"withdrawal/send/paid", "withdrawal/transfer/paid", "withdrawal/a/ü 1/paid"}, r.awaitEvents(3))
+	require.Equal(t, 111, w.sumReceived())
+}
+
+func testWaitsOrCancels(t *testing.T, w *testWallet, location string) {
+	r := w.startReplica(location, "")
+	body := w.buildBody("kestrel", "osprey", 150_000)
+	for _, id := range []string{"first", "second"} {
+		r.startWithdrawal(id, body)
+		r.awaitField(id, "waiting_reason", "insufficient_funds")
+	}
+	require.Len(t, r.getObject("/v1/withdrawals")["withdrawals"], 2)
+	require.Equal(t, "paid", r.awaitOutcome(http.MethodPut, "small", w.buildBody("kestrel", "kestrel", 1)))
+	for _, id := range []string{"first", "unknown"} {
+		require.Equal(t, "cancelled", r.awaitOutcome(http.MethodDelete, id, ""))
+		require.Equal(t, "cancelled", r.awaitOutcome(http.MethodPut, id, w.buildBody("osprey", "osprey", 5)))
+	}
+	w.addFunds(w.network.Kestrel, "uusd", 1_000_000)
+	r.awaitField("second", "state", "paid")
+	require.NotContains(t, r.getObject("/v1/withdrawals/second"), "waiting_reason")
+	require.Equal(t, 150_001, w.sumReceived())
+}
+
+func testResumesAfterRestart(t *testing.T, w *testWallet, location string) {
+	r := w.startReplica(location, "")
+	r.startWithdrawal("unfunded", w.buildBody("kestrel", "kestrel", 150_000))
+	r.startWithdrawal("funded", w.buildBody("osprey", "kestrel", 1))
+	r.stop()
+	w.addFunds(w.network.Kestrel, "uusd", 1_000_000)
+	require.ElementsMatch(t, []string{"withdrawal/unfunded/paid", "withdrawal/funded/paid"}, w.startReplica(location, "").awaitEvents(2))
+	require.Equal(t, 150_001, w.sumReceived())
+
+	config, err := LoadConfig(w.writeConfig(location, ""))
+	require.NoError(t, err)
+	err = Run(t.Context(), Options{Config: config, Signer: protocol.GeneratePrivateKey().Signer(), Logger: slog.New(slog.DiscardHandler)})
+	require.ErrorContains(t, err, "the database belongs to public key "+w.key.PublicKey().String())
+}
+
+func testRefusesBadRequests(t *testing.T, w *testWallet) {
+	settings := fmt.Sprintf("ledgers = ['kestrel']\nallowed_receivers = [%q]\n"+
+		"limits = [{ledger = 'kestrel', denom = 'uusd', per_withdrawal = '10'}]", strings.ToUpper(w.formatReceiver("kestrel")))
+	r := w.startReplica("custody.db", settings)
+	valid := w.buildBody("kestrel", "kestrel", 10)
+	edit := func(old, replacement string) string { return strings.Replace(valid, old, replacement, 1) }
+	for code, bodies := range map[string][]string{
+		"invalid_request": {
+			"", "null", "[]", "{", valid + valid, edit(`"10"`, `10`), edit(`"10"`, `"0"`), edit(`"10"`, `"-1"`), edit(`"10"`, `"1.5"`),
+			edit(`"10"`, `"`+strings.Repeat("9", 80)+`"`), edit("{", `{"fee": "1",`), edit("{", `{"amount": "1",`), edit("{", `{"AMOUNT": "1",`),
+			edit(`"kestrel"`, `"heron"`), edit("kestrel1", "kestrel1q"), edit("uusd", ""), edit("{", "{\"memo\": \"\xff\","),
+			edit("{", `{"memo": "\u0000",`), edit("{", `{"memo": "`+strings.Repeat("m", 257)+`",`),
+			edit(w.formatReceiver("kestrel"), protocol.FormatAddress("kestrel", protocol.Address{})), edit(w.formatReceiver("kestrel"), w.formatReceiver("heron")),
+		},
+		"too_large":            {valid + strings.Repeat(" ", 1<<20)},
+		"unknown_denom":        {edit("uusd", "ueur")},
+		"denom_not_allowed":    {edit("uusd", "ukes")},
+		"ledger_not_allowed":   {w.buildBody("osprey", "kestrel", 1)},
+		"receiver_not_allowed": {w.buildBody("kestrel", "osprey", 1)},
+		"limit_exceeded":       {w.buildBody("kestrel", "kestrel", 11)},
+	} {
+		for _, body := range bodies {
+			assert.Equal(t, code, r.awaitOutcome(http.MethodPut, "1", body), "%.200s", body)
+		}
+	}
+	for _, id := range []string{"%00", "%FF", "%F3%A0%80%80", strings.Repeat("i", 257), "1?force=true&"} {
+		assert.Equal(t, "invalid_request", r.awaitOutcome(http.MethodPut, id, valid), id)
+		assert.Equal(t, "invalid_request", r.awaitOutcome(http.MethodDelete, id, ""), id)
+	}
+	for _, test := range []struct {
+		method, path, authorization string
+		expectedStatus              int
+	}{
+		{http.MethodPut, "/v1/withdrawals/1", "", http.StatusUnauthorized},
+		{http.MethodPut, "/v1/withdrawals/1", "Bearer ", http.StatusUnauthorized},
+		{http.MethodDelete, "/v1/withdrawals/1", "Bearer " + testToken[1:], http.StatusUnauthorized},
+		{http.MethodGet, "/v1/unknown", testToken, http.StatusUnauthorized},
+		{http.MethodPost, "/v1/withdrawals/1", "Bearer " + testToken, http.StatusMethodNotAllowed},
+		{http.MethodGet, "/v1/withdrawal/1", "bearer " + testToken, http.StatusBadRequest},
+	} {
+		request, err := http.NewRequestWithContext(t.Context(), test.method, r.url+test.path, strings.NewReader(valid))
+		require.NoError(t, err)
+		request.Header.Set("Authorization", test.authorization)
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		text, _ := io.ReadAll(response.Body)
+		require.NoError(t, response.Body.Close())
+		assert.Equal(t, test.expectedStatus, response.StatusCode, "%v: %s", test, text)
+	}
+	require.Empty(t, r.getObject("/v1/withdrawals")["withdrawals"])
+	require.Equal(t, "not_found", r.awaitOutcome(http.MethodGet, "1", ""))
+	require.Equal(t, "paid", r.awaitOutcome(http.MethodPut, "1", "\uFEFF"+edit(`"ledger": "kestrel",`, "")))
+	require.Equal(t, 10, w.sumReceived())
+}
+
+func testMatchesDescription(t *testing.T, w *testWallet) {
+	r := w.startReplica("custody.db", "")
+	require.Equal(t, "paid", r.awaitOutcome(http.MethodPut, "1", w.buildBody("kestrel", "osprey", 7)))
+	require.Equal(t, "cancelled", r.awaitOutcome(http.MethodDelete, "2", ""))
+	withdrawal := r.getObject("/v1/withdrawals/1")
+	hotAddress := r.getObject("/v1/status")["hot_wallet"].(jsonObject)["kestrel"].(string)
+	network, err := client.LoadNetwork(w.network.NetworkPath())
+	require.NoError(t, err)
+	decodeProof := func(path string) []byte {
+		encoded, err := base64.StdEncoding.DecodeString(r.getObject(path)["proof"].(string))
+		require.NoError(t, err)
+		return encoded
+	}
+	for _, path := range []string{"/v1/withdrawals/1/proof", fmt.Sprintf("/v1/transactions/%s/proof", withdrawal["transaction_id"])} {
+		proof, err := client.DecodeProof(decodeProof(path))
+		require.NoError(t, err)
+		verified, err := proof.Verify(network)
+		require.NoError(t, err)
+		require.Equal(t, withdrawal["transaction_id"], verified.Status.ID.String())
+	}
+	_, err = client.VerifyBalanceProof(network, decodeProof("/v1/accounts/"+hotAddress+"/balances?proof=true"))
+	require.NoError(t, err)
+
+	statement := r.getObject(fmt.Sprintf("/v1/accounts/%s/statement?first_height=%v&last_height=%[2]v", hotAddress, withdrawal["saved_height"]))
+	require.Equal(t, jsonObject{"uusd": "100000"}, statement["opening"])
+	require.Equal(t, jsonObject{"uusd": "99987"}, statement["closing"])
+	row := statement["rows"].([]any)[0].(jsonObject)
+	require.Equal(t, []any{"withdrawal", "-7", "1", "6"}, []any{row["kind"], row["change"], row["memo"], withdrawal["fee"]})
+	today := r.getObject("/v1/accounts/" + hotAddress + "/statement?date=" + time.Now().UTC().Format(time.DateOnly))
+	require.Equal(t, r.getObject("/v1/balances")["accounts"].([]any)[0].(jsonObject)["balances"], today["closing"])
+
+	_, registration := r.repeatRequest(http.MethodPost, "/v1/addresses", `{"ledger": "kestrel", "customer_id": "1"}`)
+	r.repeatRequest(http.MethodPost, "/v1/addresses/bulk", `{"addresses": [{"ledger": "osprey", "customer_id": "1"}]}`)
+	w.payDirectly(w.network.LoadAccount(t, "bob"), w.network.Kestrel, client.PaymentRequest{
+		ID: hotAddress, Receiver: registration["address"].(string), Denom: "uusd", Amount: protocol.NewAmount(9),
+	})
+	for deadline := time.Now().Add(testTimeout); !strings.Contains(fmt.Sprint(r.getObject("/v1/events")), registration["address"].(string)); {
+		require.False(t, time.Now().After(deadline))
+		time.Sleep(testPollInterval)
+	}
+	for _, path := range []string{"/v1/withdrawals", "/v1/deposits/status", "/v1/openapi.json"} {
+		r.getObject(path)
+	}
+
+	config, err := LoadConfig(w.writeConfig("routes.db", ""))
+	require.NoError(t, err)
+	s, err := openService(t.Context(), Options{Config: config, Signer: w.key.Signer(), Logger: slog.New(slog.DiscardHandler)})
+	require.NoError(t, err)
+	defer s.close()
+	description, _ := loadDescription()
+	var described []string
+	for path, item := range description.Paths.Map() {
+		for method := range item.Operations() {
+			described = append(described, method+" "+path)
+			_, isAnswered := answeredRoutes.Load(method + " " + path)
+			assert.True(t, isAnswered, "no test has checked a response of %s %s", method, path)
+		}
+	}
+	require.ElementsMatch(t, s.router.ListRoutes(), described)
+}
+
+func testSurvivesLostDatabase(t *testing.T, w *testWallet) {
+	r := w.startReplica("lost.db", dailyLimitSettings)
+	body := w.buildBody("kestrel", "osprey", 60)
+	require.Equal(t, "paid", r.awaitOutcome(http.MethodPut, "paid", body))
+	require.Equal(t, "cancelled", r.awaitOutcome(http.MethodDelete, "cancelled", ""))
+	expected := r.getObject("/v1/withdrawals/paid")
+	r.stop()
+
+	r = w.startReplica("new.db", dailyLimitSettings)
+	require.Equal(t, expected, r.getObject("/v1/withdrawals/paid"))
+	require.Equal(t, "conflict", r.awaitOutcome(http.MethodPut, "paid", w.buildBody("kestrel", "osprey", 1)))
+	require.Equal(t, "conflict", r.awaitOutcome(http.MethodPut, "paid", w.buildBody("osprey", "osprey", 60)))
+	require.Equal(t, "too_late", r.awaitOutcome(http.MethodDelete, "paid", ""))
+	require.Equal(t, "paid", r.awaitOutcome(http.MethodPut, "paid", body))
+	require.Equal(t, "cancelled", r.awaitOutcome(http.MethodPut, "cancelled", w.buildBody("osprey", "osprey", 1)))
+	require.Equal(t, "daily_limit_exceeded", r.awaitOutcome(http.MethodPut, "new", w.buildBody("kestrel", "kestrel", 41)))
+	require.Equal(t, "paid", r.awaitOutcome(http.MethodPut, "new", w.buildBody("kestrel", "kestrel", 40)))
+	require.ElementsMatch(t, []string{"withdrawal/paid/paid", "withdrawal/cancelled/cancelled", "withdrawal/new/paid"}, r.awaitEvents(3))
+	require.Equal(t, 100, w.sumReceived())
+}
+
+// testWaitsForForgottenTransaction holds back a signed transaction, as a slow pool does, until the service runs on an empty database.
+func testWaitsForForgottenTransaction(t *testing.T, w *testWallet) {
+	const validity = 8 * time.Second
+	ledger := w.network.Kestrel
+	w.hasStarted = true
+	config := "validity = '8s'\nlimits = [{ledger = 'kestrel', denom = 'uusd', per_day = '100'}, {ledger = 'osprey', denom = 'uosp'}]"
+	forgotten, err := ledger.SignSend(t.Context(), w.key, client.PaymentRequest{
+		ID: "1", Receiver: w.formatReceiver("kestrel"), Denom: "uusd", Amount: protocol.NewAmount(60), Validity: validity,
+	})
+	require.NoError(t, err)
+	r := w.startReplica("custody.db", config)
+	var otherLedger, otherID string
+	var requests sync.WaitGroup
+	requests.Go(func() { otherLedger = r.awaitOutcome(http.MethodPut, "1", w.buildBody("osprey", "osprey", 60)) })
+	requests.Go(func() { otherID = r.awaitOutcome(http.MethodPut, "2", w.buildBody("kestrel", "kestrel", 60)) })
+	time.Sleep(time.Second)
+	status, _ := ledger.SubmitAndWait(t.Context(), forgotten, client.WaitOptions{})
+	requests.Wait()
+	if status.State == client.StateExecuted {
+		require.Equal(t, []string{"conflict", "daily_limit_exceeded"}, []string{otherLedger, otherID})
+	} else { // This process was so slow that the transaction expired.
+		require.Equal(t, []string{"paid", "paid"}, []string{otherLedger, otherID})
+	}
+}
+
+func testRecognizesOtherPrograms(t *testing.T, w *testWallet) {
+	// `payout` derives a payment ID from the normalized ID, and the SDK from the exact one.
+	for id, identifier := range map[string]string{"007": "7", "Exact": "Exact"} {
+		w.payDirectly(w.key, w.network.Osprey, client.PaymentRequest{
+			ID: identifier, Receiver: w.formatReceiver("osprey"), Denom: "uosp", Amount: protocol.NewAmount(1), Memo: id,
+		})
+	}
+	r := w.startReplica("custody.db", "")
+	for _, id := range []string{"007", "Exact"} {
+		require.Equal(t, "conflict", r.awaitOutcome(http.MethodPut, id, w.buildBody("kestrel", "osprey", 1)))
+		require.Equal(t, "paid", r.awaitOutcome(http.MethodPut, id, w.buildBody("osprey", "osprey", 1)))
+	}
+	r.startWithdrawal("raced", w.buildBody("kestrel", "kestrel", 150_000))
+	w.payDirectly(w.key, w.network.Kestrel, client.PaymentRequest{ID: "raced", Receiver: w.formatReceiver("kestrel"), Denom: "uusd", Amount: protocol.NewAmount(1)})
+	r.awaitField("raced", "state", "conflict")
+	require.Equal(t, 3, w.sumReceived())
+}
+
+func testSharesLimits(t *testing.T, w *testWallet) {
+	location := custodytest.StartPostgres(t).URL
+	replicas := []*testReplica{w.startReplica(location, dailyLimitSettings), w.startReplica(location, dailyLimitSettings)}
+	replicas[1].startWithdrawal("ready", w.buildBody("kestrel", "kestrel", 10))
+	var requests sync.WaitGroup
+	var paidCount atomic.Int64
+	for index := range 40 {
+		requests.Go(func() {
+			outcome := replicas[index%2].awaitOutcome(http.MethodPut, fmt.Sprint(index), w.buildBody("kestrel", "osprey", 10))
+			if assert.Contains(t, []string{"paid", "daily_limit_exceeded"}, outcome); outcome == "paid" {
+				paidCount.Add(1)
+			}
+		})
+	}
+	requests.Wait()
+	replicas[0].awaitField("ready", "state", "paid")
+	require.LessOrEqual(t, paidCount.Load(), int64(9))
+	// A baseline counts a payment twice if its lookup fails, until the next one is computed.
+	for index := paidCount.Load(); index < 9; index++ {
+		replicas[0].repeatRequest(http.MethodPut, fmt.Sprint("/v1/withdrawals/late", index), w.buildBody("kestrel", "osprey", 10),
+			http.StatusUnprocessableEntity, http.StatusAccepted)
+	}
+	for _, r := range replicas {
+		require.Equal(t, "daily_limit_exceeded", r.awaitOutcome(http.MethodPut, "excess", w.buildBody("kestrel", "osprey", 1)))
+	}
+	require.Equal(t, 100, w.sumReceived())
+}
+
+// startAll starts count transfers of 1, alternately from each ledger, and returns the IDs of their events.
+func startAll(w *testWallet, prefix string, count int, replicas ...*testReplica) (eventIDs []string) {
+	var requests sync.WaitGroup
+	for index := range count {
+		ledgerIDs := []string{"kestrel", "osprey"}
+		if index%2 == 0 {
+			slices.Reverse(ledgerIDs)
+		}
+		id := fmt.Sprint(prefix, index)
+		eventIDs = append(eventIDs, "withdrawal/"+id+"/paid")
+		requests.Go(func() {
+			replicas[index/2%len(replicas)].startWithdrawal(id, w.buildBody(ledgerIDs[0], ledgerIDs[1], 1))
+		})
+	}
+	requests.Wait()
+	return eventIDs
+}
+
+func testTakesOverKilledReplica(t *testing.T, w *testWallet) {
+	location := custodytest.StartPostgres(t).URL
+	survivor, killed := w.startReplica(location, ""), w.startProcess(location, "validity = '3s'")
+	killed.startWithdrawal("unfunded", w.buildBody("kestrel", "kestrel", 150_000))
+	killed.startWithdrawal("cancelled", w.buildBody("kestrel", "kestrel", 150_000))
+	expected := append(startAll(w, "w", 100, killed), "withdrawal/unfunded/paid", "withdrawal/cancelled/cancelled")
+	killed.stop()
+	require.Equal(t, "cancelled", survivor.awaitOutcome(http.MethodDelete, "cancelled", ""))
+	w.addFunds(w.network.Kestrel, "uusd", 1_000_000)
+	require.ElementsMatch(t, expected, survivor.awaitEvents(len(expected)))
+	require.Equal(t, 150_100, w.sumReceived())
+	log, err := os.ReadFile(killed.logPath)
+	require.NoError(t, err)
+	require.NotContains(t, string(log), testToken)
+}
+
+func testSurvivesLossyFailover(t *testing.T, w *testWallet) {
+	primary := custodytest.StartPostgres(t)
+	const settings = "limits = [{ledger = 'kestrel', denom = 'uusd', per_day = '150100'}, {ledger = 'osprey', denom = 'uosp'}]"
+	standby := primary.StartStandby()
+	location := primary.GetFailoverURL(standby)
+	replicas := []*testReplica{w.startReplica(location, settings), w.startReplica(location, settings)}
+	expected := startAll(w, "replicated", 40, replicas...)
+	standby.AwaitReplication(primary)
+	standby.StopReplication()
+	replicas[0].startWithdrawal("unfunded", w.buildBody("kestrel", "kestrel", 150_000))
+	require.Equal(t, "paid", replicas[1].awaitOutcome(http.MethodPut, "forgotten", w.buildBody("kestrel", "osprey", 60)))
+	startAll(w, "lost", 40, replicas...)
+	primary.Kill()
+	standby.Promote()
+
+	// Only the memory of the other replica has the first withdrawal, and only the ledger has the second.
+	require.Equal(t, "conflict", replicas[1].awaitOutcome(http.MethodPut, "unfunded", w.buildBody("osprey", "kestrel", 1)))
+	require.Equal(t, "conflict", replicas[0].awaitOutcome(http.MethodPut, "forgotten", w.buildBody("osprey", "osprey", 60)))
+	for _, r := range replicas {
+		require.Equal(t, "daily_limit_exceeded", r.awaitOutcome(http.MethodPut, "excess", w.buildBody("kestrel", "kestrel", 1)))
+	}
+	w.addFunds(w.network.Kestrel, "uusd", 1_000_000)
+	replicas[1].startWithdrawal("forgotten", w.buildBody("kestrel", "osprey", 60))
+	expected = append(append(expected, startAll(w, "lost", 40, replicas[1])...), "withdrawal/unfunded/paid", "withdrawal/forgotten/paid")
+	require.ElementsMatch(t, expected, replicas[0].awaitEvents(len(expected)))
+	require.Equal(t, 150_140, w.sumReceived())
+}

@@ -1,0 +1,188 @@
+package withdrawals
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/custody/database"
+	"github.com/proofrelay/proofrelay/internal/custody/httpapi"
+	"github.com/proofrelay/proofrelay/internal/poll"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// Admission stores the IDs that the database lacks. It consults the ledgers before it applies any limit, so a withdrawal
+// that is already paid is never refused. It holds no lock between its read and its write. Instead the write violates a
+// constraint if another replica has meanwhile inserted one of the IDs or changed one of the accepted totals, and admission
+// then reads and decides again.
+
+const (
+	// maxOpenCount bounds the memory of a replica whose withdrawals cannot be paid.
+	maxOpenCount = 500_000
+	// readyTimeout is how long a request waits for the replica to become ready.
+	readyTimeout      = 20 * time.Second
+	readyPollInterval = 20 * time.Millisecond
+	maxRetryDelay     = 10 * time.Millisecond
+)
+
+// request is a PUT or, without content, a DELETE.
+type request struct {
+	id      string
+	content Content
+}
+
+// candidate is a request with what the ledgers and the policy say about it.
+type candidate struct {
+	*call[request, *Withdrawal]
+	key string
+	// row is what to insert, unless refusal is set. use is its transaction, or nil.
+	row     *Withdrawal
+	use     *use
+	refusal error
+}
+
+func (s *Service) admitRequests(ctx context.Context, calls []*call[request, *Withdrawal]) {
+	for deadline := time.Now().Add(readyTimeout); ; {
+		// A caller that has left has no answer, so its request need not take effect.
+		calls = slices.DeleteFunc(slices.Clone(calls), func(c *call[request, *Withdrawal]) bool { return c.ctx.Err() != nil })
+		current, err := s.getReadySession()
+		if err == nil {
+			if err = s.storeCandidates(ctx, current, s.buildCandidates(ctx, calls)); err == nil {
+				return
+			}
+		}
+		if len(calls) == 0 || time.Now().After(deadline) || poll.Sleep(ctx, readyPollInterval) != nil {
+			for _, c := range calls {
+				c.output, c.err = nil, err
+			}
+			return
+		}
+	}
+}
+
+func (s *Service) buildCandidates(ctx context.Context, calls []*call[request, *Withdrawal]) []*candidate {
+	rows := make([]*Withdrawal, len(calls))
+	for index, c := range calls {
+		rows[index] = &Withdrawal{
+			ID: c.input.id, Content: c.input.content, Progress: Progress{State: StatePending}, IsCancelRequested: c.input.content.isEmpty(),
+			acceptTime: time.Now(), owner: &s.replicaID,
+		}
+	}
+	candidates := make([]*candidate, len(calls))
+	cancelLedgerID := ""
+	for index, finding := range s.finder.findUses(ctx, rows) {
+		row := rows[index]
+		c := &candidate{call: calls[index], key: BuildKey(row.ID), row: row}
+		candidates[index] = c
+		switch c.use, c.refusal = finding.selectUse(row.Content); {
+		case c.refusal != nil:
+		case c.use == nil && row.isEmpty():
+			if cancelLedgerID == "" {
+				cancelLedgerID = s.selectCancelLedger(ctx)
+			}
+			row.Ledger = cancelLedgerID
+		case c.use == nil:
+			c.refusal = s.checkNewContent(ctx, row.Content)
+		case row.isEmpty() || c.use.isEmpty() || c.use.isPaymentOf(row.Content):
+			row.Content, row.Progress, row.IsCancelRequested = c.use.Content, c.use.Progress, false
+		default:
+			c.refusal = newConflictError(row.ID, c.use.Content)
+		}
+	}
+	return candidates
+}
+
+func newConflictError(id string, known Content) error {
+	return httpapi.Errorf(http.StatusConflict, httpapi.CodeConflict, "id %s already pays %s", protocol.QuoteText(id), known.describePayment())
+}
+
+// selectCancelLedger returns a paying ledger on which the hot wallet has funds for a fee, if there is one. A cancellation on one ledger
+// suffices, because admission consults both.
+func (s *Service) selectCancelLedger(ctx context.Context) string {
+	for _, ledgerID := range s.policy.ledgerIDs {
+		if balances, err := s.payers[ledgerID].ledger.GetBalances(ctx, s.hotAddress); err == nil && len(balances.Coins) > 0 {
+			return ledgerID
+		}
+	}
+	return s.policy.ledgerIDs[0]
+}
+
+func (s *Service) checkNewContent(ctx context.Context, content Content) error {
+	_, err := s.payers[content.Ledger].ledger.GetMinimumFee(ctx, content.Denom)
+	switch {
+	case protocol.GetRejectionCode(err) == protocol.CodeUnknownDenom && !errors.Is(err, client.ErrUnavailable):
+		return refusef("unknown_denom", "%v", err)
+	case err != nil:
+		return newUnavailableError(err)
+	case s.tracker.countOpen() >= maxOpenCount:
+		return newUnavailableError(fmt.Errorf("this replica has %d unfinished withdrawals", maxOpenCount))
+	}
+	return s.policy.checkContent(content)
+}
+
+// storeCandidates gives each candidate its row or its refusal, unless it fails.
+func (s *Service) storeCandidates(ctx context.Context, current *session, candidates []*candidate) error {
+	s.admissionMutex.Lock()
+	defer s.admissionMutex.Unlock()
+	for {
+		err := s.tryCandidates(ctx, current, candidates)
+		if !errors.Is(err, database.ErrConstraint) {
+			return err
+		}
+		if err := poll.Sleep(ctx, rand.N(maxRetryDelay)); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *Service) tryCandidates(ctx context.Context, current *session, candidates []*candidate) error {
+	keys := make([]any, len(candidates))
+	for index, c := range candidates {
+		keys[index] = c.key
+	}
+	var read database.Batch
+	// The baselines are loaded first, so that they are no newer than the totals.
+	baselines := current.baselines.Load()
+	totals := s.readAcceptedTotals(&read)
+	stored, err := s.loadRows(ctx, &read, keys)
+	if err != nil {
+		return err
+	}
+	var inserted []*candidate
+	for _, c := range candidates {
+		if c.output, c.err = stored[c.key], nil; c.output != nil {
+			continue
+		}
+		if c.err = c.refusal; c.err == nil && c.use == nil {
+			c.err = s.reserveDailyAmount(totals, *baselines, c.row.Content)
+		}
+		if c.err == nil {
+			c.output, stored[c.key], inserted = c.row, c.row, append(inserted, c)
+		}
+	}
+	if len(inserted) == 0 {
+		return nil
+	}
+	// Replicas that insert the same keys in the same order cannot deadlock.
+	rows := make([]*Withdrawal, len(inserted))
+	for index, c := range inserted {
+		rows[index] = c.row
+	}
+	slices.SortFunc(rows, func(left, right *Withdrawal) int { return strings.Compare(BuildKey(left.ID), BuildKey(right.ID)) })
+	return current.write(func(batch *database.Batch) {
+		totals.writeChanges(batch)
+		batch.QueryList(nil, insertRows, listValues(rows))
+	}, func() {
+		for _, c := range inserted {
+			if added := s.tracker.addItem(c.row); added != nil {
+				s.payers[c.row.Ledger].startItem(added, c.use)
+			}
+		}
+	})
+}

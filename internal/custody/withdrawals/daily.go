@@ -1,0 +1,244 @@
+package withdrawals
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"math/big"
+	"slices"
+	"time"
+
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/custody/database"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// A daily limit bounds what the blocks of one UTC day pay from the hot wallet. Admission keeps this invariant:
+//
+//	paid by today's blocks + accepted and not yet in a block <= limit
+//
+// Whenever a pending withdrawal executes, its day therefore stays within the limit. The first term is read from verified
+// blocks, so no loss of the database changes it.
+//
+// Computing the sum takes too long for each request. A replica computes it periodically, as a baseline, together with the
+// value that a counter of all accepted amounts had in the same snapshot. The baseline plus the counter's growth is an upper
+// bound of the sum at any later time. Admissions of all replicas raise that counter by compare-and-set.
+
+const (
+	baselineInterval = 5 * time.Second
+	// daySlotMargin covers blocks that are finalized in a later slot than that of their proposal.
+	daySlotMargin = 4
+)
+
+// amounts has unbounded totals. A missing key is zero.
+type amounts[Key comparable] map[Key]*big.Int
+
+func (a amounts[Key]) getTotal(key Key) *big.Int { return cmp.Or(a[key], new(big.Int)) }
+
+func (a amounts[Key]) addAmount(key Key, amount *big.Int) {
+	a[key] = new(big.Int).Add(a.getTotal(key), amount)
+}
+
+func convertAmount(amount protocol.Amount) *big.Int {
+	if small, ok := amount.Uint64(); ok {
+		return new(big.Int).SetUint64(small)
+	}
+	converted, _ := new(big.Int).SetString(amount.String(), 10)
+	return converted
+}
+
+// acceptedTotals is a read of the counters, and the changes to them.
+type acceptedTotals struct{ stored, added amounts[token] }
+
+// readAcceptedTotals returns counters that are valid once batch has run.
+func (s *Service) readAcceptedTotals(batch *database.Batch) acceptedTotals {
+	totals := acceptedTotals{make(amounts[token]), make(amounts[token])}
+	if len(s.policy.dailyLedgers) > 0 {
+		batch.Query(func(row database.Row) error {
+			var key token
+			var text string
+			err := row.Scan(&key.ledger, &key.denom, &text)
+			totals.stored[key] = new(big.Int)
+			return cmp.Or(err, totals.stored[key].UnmarshalText([]byte(text)))
+		}, `SELECT ledger, denom, total FROM accepted_totals`)
+	}
+	return totals
+}
+
+// writeChanges adds statements that violate a constraint if a counter has changed since its read.
+func (t acceptedTotals) writeChanges(batch *database.Batch) {
+	for _, key := range slices.SortedFunc(maps.Keys(t.added), func(left, right token) int {
+		return cmp.Or(cmp.Compare(left.ledger, right.ledger), cmp.Compare(left.denom, right.denom))
+	}) {
+		previous := t.stored.getTotal(key)
+		batch.Exec(`INSERT INTO accepted_totals VALUES ($1, $2, $3)
+			ON CONFLICT (ledger, denom) DO UPDATE SET total = CASE WHEN accepted_totals.total = $4 THEN excluded.total END`,
+			key.ledger, key.denom, new(big.Int).Add(previous, t.added[key]).String(), previous.String())
+	}
+}
+
+// reserveDailyAmount adds content to totals, unless that exceeds its daily limit. baselines has the sum minus the counter.
+func (s *Service) reserveDailyAmount(totals acceptedTotals, baselines amounts[token], content Content) error {
+	limit, key := s.policy.getDailyLimit(content), content.getToken()
+	if limit == nil {
+		return nil
+	}
+	remainder := convertAmount(*limit)
+	for _, used := range []amounts[token]{baselines, totals.stored, totals.added} {
+		remainder.Sub(remainder, used.getTotal(key))
+	}
+	amount := convertAmount(content.Amount)
+	if amount.Cmp(remainder) > 0 {
+		if remainder.Sign() < 0 {
+			remainder.SetInt64(0)
+		}
+		return refusef("daily_limit_exceeded", "amount %s exceeds the %s %s that remain of the limit of %s per day",
+			content.Amount, remainder, content.Denom, limit)
+	}
+	totals.added.addAmount(key, amount)
+	return nil
+}
+
+// computeBaselines returns, for each token with a daily limit, the sum of the invariant minus the counter.
+func (s *Service) computeBaselines(ctx context.Context) (amounts[token], error) {
+	baselines := make(amounts[token])
+	for _, ledger := range s.policy.dailyLedgers {
+		used, counters, err := s.computeUsedAmounts(ctx, ledger)
+		if err != nil {
+			return nil, fmt.Errorf("compute today's total of ledger %s: %w", ledger.ID(), err)
+		}
+		for key, limit := range s.policy.limits {
+			if key.ledger == ledger.ID() && limit.PerDay != nil {
+				baselines[key] = new(big.Int).Sub(used.getTotal(key.denom), counters.getTotal(key))
+				s.metrics.setDailyAmounts(key, used.getTotal(key.denom), *limit.PerDay)
+			}
+		}
+	}
+	return baselines, nil
+}
+
+// computeUsedAmounts returns the sum of the invariant by denom, and the counters of the same snapshot.
+func (s *Service) computeUsedAmounts(ctx context.Context, ledger *client.Ledger) (used amounts[string], counters amounts[token], _ error) {
+	// The tip precedes the snapshot, so its blocks have no withdrawal that the counters gain later.
+	tip, err := ledger.GetTip(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	var batch database.Batch
+	var pending []*Withdrawal
+	var savedHeight uint64
+	checkpoint := "{}"
+	totals := s.readAcceptedTotals(&batch)
+	batch.Query(collectRows(&pending), selectPending, ledger.ID())
+	batch.Query(database.ScanInto(&savedHeight), `SELECT height FROM saved_heights WHERE ledger = $1`, ledger.ID())
+	batch.Query(database.ScanInto(&checkpoint), `SELECT checkpoint FROM daily_spending WHERE ledger = $1`, ledger.ID())
+	var spending dailySpending
+	if err := cmp.Or(s.DB.Read(ctx, &batch), json.Unmarshal([]byte(checkpoint), &spending)); err != nil {
+		return nil, nil, err
+	}
+	// Another replica may have seen a later block. The blocks that are read must have every row that is no longer pending.
+	if knownHeight := max(savedHeight, spending.Height); tip.Height() < knownHeight {
+		if tip, err = ledger.GetHeader(ctx, knownHeight); err != nil {
+			return nil, nil, err
+		}
+	}
+	if err := s.advanceSpending(ctx, ledger, &spending, tip.Height(), tip.CommitTime()); err != nil {
+		return nil, nil, err
+	}
+	ids := make([]protocol.PaymentID, len(pending))
+	for index, row := range pending {
+		ids[index] = protocol.DerivePaymentID(BuildKey(row.ID))
+	}
+	// An ID that stays undetermined counts as pending, so the error is not needed.
+	statuses, _ := ledger.FindPayments(ctx, s.hotAddress, ids)
+	for index, status := range statuses {
+		if status == nil || status.Included.Height == 0 || status.Included.Height > spending.Height {
+			spending.Totals.addAmount(pending[index].Denom, convertAmount(pending[index].Amount))
+		}
+	}
+	return spending.Totals, totals.stored, ctx.Err()
+}
+
+// dailySpending is what the hot wallet has paid in the blocks of Day up to Height. Any replica's value is correct, however old.
+type dailySpending struct {
+	Day    time.Time       `json:"day"`
+	Height uint64          `json:"height"`
+	Totals amounts[string] `json:"totals"`
+}
+
+// advanceSpending reads the blocks up to tipHeight, and stores spending so that a later call continues there.
+func (s *Service) advanceSpending(ctx context.Context, ledger *client.Ledger, spending *dailySpending, tipHeight uint64, tipTime time.Time) error {
+	if day := tipTime.UTC().Truncate(24 * time.Hour); day.After(spending.Day) {
+		// A slot has at most one block.
+		blockCount := ledger.Schedule().CountBlocks(tipTime.Sub(day)) + daySlotMargin
+		*spending = dailySpending{Day: day, Height: tipHeight - min(tipHeight, blockCount), Totals: make(amounts[string])}
+	}
+	storeTime := time.Now()
+	for block, err := range ledger.ReadEvents(ctx, spending.Height+1, tipHeight, protocol.EventBatchSent, protocol.EventSendsExecuted) {
+		if err != nil {
+			return err
+		}
+		if spending.Height = block.Height(); !block.Header.CommitTime().Before(spending.Day) {
+			if err := s.addPayments(ledger, block, spending.Totals); err != nil {
+				return err
+			}
+		}
+		if spending.Height == tipHeight || time.Since(storeTime) > baselineInterval {
+			encoded, err := json.Marshal(spending)
+			if err != nil {
+				return err
+			}
+			const query = `INSERT INTO daily_spending VALUES ($1, $2) ON CONFLICT (ledger) DO UPDATE SET checkpoint = excluded.checkpoint`
+			if err := s.DB.Exec(ctx, query, ledger.ID(), string(encoded)); err != nil {
+				return err
+			}
+			storeTime = time.Now()
+		}
+	}
+	return nil
+}
+
+// addPayments adds what block pays from the hot wallet to totals, whichever program signed it.
+func (s *Service) addPayments(ledger *client.Ledger, block *client.Block, totals amounts[string]) error {
+	addPayment := func(sender protocol.Address, receiverLedger *client.Ledger, payment *protocol.Payment) {
+		if sender == s.hotAddress && !s.isCold[account{receiverLedger.ID(), payment.Receiver}] {
+			totals.addAmount(payment.Denom, convertAmount(payment.Amount))
+		}
+	}
+	for _, event := range block.Events {
+		switch event := event.(type) {
+		case *protocol.SendsExecuted:
+			for index := range event.Sends {
+				addPayment(event.Sends[index].Sender, ledger, &event.Sends[index].Payment)
+			}
+		case *protocol.BatchSent:
+			err := event.Batch.ScanPackets(event.Packets, func(_ int, packet protocol.Packet, _ []byte) {
+				addPayment(packet.Sender, ledger.Counterparty(), &packet.Payment)
+			})
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// account is an address of one ledger.
+type account struct {
+	ledger  string
+	address protocol.Address
+}
+
+func parseAccounts(texts []string) (map[account]bool, error) {
+	accounts := make(map[account]bool)
+	for _, text := range texts {
+		ledgerID, address, err := protocol.ParseAnyAddress("cold_address", text)
+		if err != nil {
+			return nil, err
+		}
+		accounts[account{ledgerID, address}] = true
+	}
+	return accounts, nil
+}

@@ -1,0 +1,428 @@
+package withdrawals
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/big"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/endpoints"
+	"github.com/proofrelay/proofrelay/internal/poll"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// A payer moves the tasks of one ledger through four loops, so that a new withdrawal never waits for the block of an older one:
+//
+//	checkHeld -> submitTasks -> followInclusions -> followOutcomes
+//
+// A new withdrawal enters at submitTasks. One that is adopted from another replica, or that cannot be paid now, is held, and is
+// looked up on the ledgers before it is signed. No failure ends a withdrawal: only the proof of the transaction that used its
+// ID does. A cancellation is a second task of the same item, so that it need not wait for the block of the payment.
+
+const (
+	heldPollInterval = 100 * time.Millisecond
+	minHoldDelay     = time.Second
+	maxHoldDelay     = 16 * time.Second
+	// blockTimeout ends a wait for a block, so that a query that has failed is repeated on a halted ledger too.
+	blockTimeout = 5 * time.Second
+)
+
+// task is one attempt to use an item's ID. One loop has it at a time.
+type task struct {
+	*item
+	isCancel bool
+
+	// A held task is due once it has reached dueTime and dueHeight.
+	dueTime   time.Time
+	dueHeight uint64
+	holdDelay time.Duration
+	// mayBePooled means that another replica may have submitted a transaction that the next block executes.
+	mayBePooled bool
+
+	payment client.TrackedPayment
+	// cost is reserved in costDenom while the task is submitted.
+	cost      *big.Int
+	costDenom string
+	// status is that of the transfer that used the ID.
+	status *client.Status
+}
+
+// queue passes tasks to one loop.
+type queue struct {
+	mutex  sync.Mutex
+	tasks  []*task
+	signal chan struct{}
+}
+
+func newQueue() *queue { return &queue{signal: make(chan struct{}, 1)} }
+
+func (q *queue) pushTasks(tasks ...*task) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.tasks = append(q.tasks, tasks...); len(tasks) > 0 {
+		notify(q.signal)
+	}
+}
+
+// takeTasks appends the queued tasks to kept. It waits for one if kept is empty.
+func (q *queue) takeTasks(ctx context.Context, kept []*task) ([]*task, error) {
+	for ctx.Err() == nil {
+		q.mutex.Lock()
+		kept, q.tasks = append(kept, q.tasks...), nil
+		select {
+		case <-q.signal:
+		default:
+		}
+		if q.mutex.Unlock(); len(kept) > 0 {
+			return kept, nil
+		}
+		select {
+		case <-q.signal:
+		case <-ctx.Done():
+		}
+	}
+	return nil, ctx.Err()
+}
+
+type payer struct {
+	*Service
+	ledger                           *client.Ledger
+	held, unsigned, submitted, saved *queue
+	// reservedMutex guards reserved, the total cost of the submitted tasks by denom.
+	reservedMutex sync.Mutex
+	reserved      amounts[string]
+}
+
+func newPayer(s *Service, ledger *client.Ledger) *payer {
+	return &payer{
+		Service: s, ledger: ledger, held: newQueue(), unsigned: newQueue(), submitted: newQueue(), saved: newQueue(), reserved: make(amounts[string]),
+	}
+}
+
+// startItem takes an item that admission has just looked up. u is nil if its ID was unused.
+func (p *payer) startItem(i *item, u *use) {
+	if t := (&task{item: i, isCancel: i.isCancelRequested.Load()}); u != nil {
+		p.applyUse(t, u)
+	} else {
+		p.unsigned.pushTasks(t)
+	}
+}
+
+func (p *payer) adoptItem(i *item) {
+	isCancel := i.isCancelRequested.Load()
+	p.held.pushTasks(&task{item: i, isCancel: isCancel, mayBePooled: !isCancel})
+}
+
+// cancelItem replaces the payment's task by that of a cancellation, once.
+func (p *payer) cancelItem(i *item) {
+	if !i.isCancelRequested.Swap(true) {
+		p.held.pushTasks(&task{item: i, isCancel: true})
+	}
+}
+
+// isObsolete reports whether another task, or another replica, is now responsible for the ID of t.
+func (p *payer) isObsolete(t *task) bool {
+	return !p.tracker.isPending(t.item) || (t.isCancelRequested.Load() && !t.isCancel)
+}
+
+// applyUse records the transaction that used the ID of t, and follows it if it is a transfer without an outcome.
+func (p *payer) applyUse(t *task, u *use) {
+	progress := u.Progress
+	if accepted := t.accepted.Content; !u.isEmpty() && !accepted.isEmpty() && !u.isPaymentOf(accepted) {
+		progress.State = StateConflict
+		p.Logger.Error("another payment has used the ID of a withdrawal", "id", t.accepted.ID, "payment", u.describePayment())
+	}
+	previous := p.tracker.setProgress(t.item, u.Content, progress)
+	switch {
+	case progress.State != StateSaved:
+	case u.status == nil:
+		t.dueTime = time.Now().Add(maxHoldDelay) // Only a lookup follows the transfer of an earlier release.
+		p.held.pushTasks(t)
+	case previous == StatePending:
+		t.status = u.status
+		p.payers[u.Ledger].saved.pushTasks(t)
+	}
+}
+
+// holdTask retries t after a growing delay.
+func (p *payer) holdTask(t *task, reason error) {
+	if t.holdDelay == 0 {
+		p.Logger.Warn("a withdrawal is waiting", "id", t.accepted.ID, "reason", reason)
+	}
+	t.holdDelay = min(max(2*t.holdDelay, minHoldDelay), maxHoldDelay)
+	t.dueTime = time.Now().Add(t.holdDelay)
+	p.tracker.setProgress(t.item, t.accepted.Content, Progress{State: StatePending, WaitingReason: protocol.EscapeText(reason.Error())})
+	p.held.pushTasks(t)
+}
+
+func (p *payer) checkHeld(ctx context.Context) (err error) {
+	var tasks []*task
+	for {
+		if tasks, err = p.held.takeTasks(ctx, tasks); err != nil {
+			return err
+		}
+		var tipHeight uint64
+		if slices.ContainsFunc(tasks, func(t *task) bool { return t.mayBePooled || t.dueHeight != 0 }) {
+			if tip, err := p.ledger.GetTip(ctx); err == nil {
+				tipHeight = tip.Height()
+			}
+		}
+		var due []*task
+		now := time.Now()
+		tasks = slices.DeleteFunc(tasks, func(t *task) bool {
+			isDue := !now.Before(t.dueTime) && tipHeight >= t.dueHeight
+			if isDue && !t.isRemoved.Load() {
+				due = append(due, t)
+			}
+			return isDue
+		})
+		p.checkTasks(ctx, due, tipHeight)
+		if err := poll.Sleep(ctx, heldPollInterval); err != nil {
+			return err
+		}
+	}
+}
+
+// checkTasks looks tasks up, and passes on those whose ID is unused.
+func (p *payer) checkTasks(ctx context.Context, tasks []*task, tipHeight uint64) {
+	if len(tasks) == 0 {
+		return
+	}
+	rows := make([]*Withdrawal, len(tasks))
+	for index, t := range tasks {
+		rows[index] = &t.accepted
+	}
+	for index, finding := range p.finder.findUses(ctx, rows) {
+		t := tasks[index]
+		t.dueHeight = 0
+		// Only a cancellation of the item's own payment ID on this ledger excludes a transaction that is already signed.
+		isOwnUse := func(u *use) bool {
+			return u.Ledger == p.ledger.ID() && u.status != nil && u.status.PaymentID == protocol.DerivePaymentID(t.key)
+		}
+		ownIndex := slices.IndexFunc(finding.uses, isOwnUse)
+		switch u, err := finding.selectUse(t.accepted.Content); {
+		case u != nil && !u.isEmpty():
+			p.applyUse(t, u)
+		case err != nil:
+			p.holdTask(t, err)
+		case ownIndex >= 0:
+			p.applyUse(t, finding.uses[ownIndex])
+		case u != nil && !t.isCancel:
+			p.cancelItem(t.item)
+		case t.mayBePooled:
+			// Endpoints throttle a sender that replaces many pooled transactions.
+			t.mayBePooled, t.dueHeight = false, tipHeight+1
+			p.held.pushTasks(t)
+		default:
+			p.unsigned.pushTasks(t)
+		}
+	}
+}
+
+func (p *payer) submitTasks(ctx context.Context) error {
+	for {
+		tasks, err := p.unsigned.takeTasks(ctx, nil)
+		if err != nil {
+			return err
+		}
+		tasks = p.reserveFunds(ctx, slices.DeleteFunc(tasks, p.isObsolete))
+		loop, payments := p.newLoop(tasks)
+		// followInclusions repeats what fails here.
+		if err := loop.SubmitTracked(ctx, payments); err != nil && ctx.Err() == nil {
+			p.Logger.Warn("retrying the submission of withdrawals", "ledger", p.ledger.ID(), "error", err)
+		}
+		p.submitted.pushTasks(tasks...)
+	}
+}
+
+// reserveFunds returns the tasks that the balance covers, each with a new payment, and holds the others. Endpoints throttle a
+// sender of many rejected transactions, so those are not signed.
+func (p *payer) reserveFunds(ctx context.Context, tasks []*task) (funded []*task) {
+	if len(tasks) == 0 {
+		return nil
+	}
+	balances, balancesErr := p.ledger.GetBalances(ctx, p.hotAddress)
+	for _, t := range tasks {
+		err := balancesErr
+		if err == nil {
+			err = p.reserveCost(ctx, t, balances)
+		}
+		if err != nil {
+			p.holdTask(t, err)
+			continue
+		}
+		if t.holdDelay != 0 {
+			p.tracker.setProgress(t.item, t.accepted.Content, Progress{State: StatePending})
+		}
+		t.payment, funded = p.newPayment(t), append(funded, t)
+	}
+	return funded
+}
+
+// reserveCost sets the cost of t. A cancellation pays its fee in the first denom that covers it.
+func (p *payer) reserveCost(ctx context.Context, t *task, balances client.Balances) error {
+	denoms, amount := []string{t.accepted.Denom}, convertAmount(t.accepted.Amount)
+	if t.isCancel {
+		amount = new(big.Int)
+		for _, coin := range balances.Coins {
+			denoms = append(denoms, coin.Denom)
+		}
+	}
+	for _, denom := range denoms {
+		if denom == "" {
+			continue
+		}
+		fee, err := p.ledger.GetPaymentFee(ctx, denom)
+		if err != nil {
+			return err
+		}
+		t.cost, t.costDenom = new(big.Int).Add(amount, convertAmount(fee)), denom
+		if p.addReserved(denom, t.cost).Cmp(convertAmount(balances.GetAmount(denom))) <= 0 {
+			return nil
+		}
+		p.releaseCost(t)
+	}
+	return fmt.Errorf("%s: the hot wallet has too little on ledger %s for the amount and its fee", protocol.CodeInsufficientFunds, p.ledger.ID())
+}
+
+// addReserved returns the new total.
+func (p *payer) addReserved(denom string, change *big.Int) *big.Int {
+	p.reservedMutex.Lock()
+	defer p.reservedMutex.Unlock()
+	p.reserved.addAmount(denom, change)
+	return p.reserved[denom]
+}
+
+func (p *payer) releaseCost(t *task) { p.addReserved(t.costDenom, new(big.Int).Neg(t.cost)) }
+
+func (p *payer) newPayment(t *task) client.TrackedPayment {
+	config, w := p.Config, &t.accepted
+	if t.isCancel {
+		return p.ledger.TrackCancel(client.CancelRequest{ID: t.key, FeeDenom: t.costDenom, MaxFeeMultiple: config.MaxFeeMultiple})
+	}
+	return p.ledger.TrackPayment(client.TransferRequest{
+		PaymentRequest: client.PaymentRequest{
+			ID: t.key, Receiver: w.Receiver, Denom: w.Denom, Amount: w.Amount, Memo: w.Memo,
+			Validity: config.Validity.Duration, MaxFeeMultiple: config.MaxFeeMultiple,
+		},
+		Timeout: config.Timeout.Duration,
+	})
+}
+
+// newLoop returns a loop that submits a new transaction only if the database still has its row.
+func (p *payer) newLoop(tasks []*task) (*client.PaymentLoop, []client.TrackedPayment) {
+	payments := make([]client.TrackedPayment, len(tasks))
+	for index, t := range tasks {
+		payments[index] = t.payment
+	}
+	loop := p.ledger.NewPaymentLoop(p.Signer)
+	loop.OnSigned = func(_ context.Context, indexes []int, _ []protocol.SignedTransaction) error {
+		err := p.confirmSession()
+		if err == nil && slices.ContainsFunc(indexes, func(index int) bool { return tasks[index].isRemoved.Load() }) {
+			err = fmt.Errorf("%w: this replica no longer has one of the withdrawals", client.ErrUnavailable)
+		}
+		return err
+	}
+	return loop, payments
+}
+
+func (p *payer) followInclusions(ctx context.Context) (err error) {
+	var tasks []*task
+	var backoff endpoints.Backoff
+	for {
+		if tasks, err = p.submitted.takeTasks(ctx, tasks); err != nil {
+			return err
+		}
+		tasks = slices.DeleteFunc(tasks, func(t *task) bool {
+			isObsolete := p.isObsolete(t)
+			if isObsolete {
+				p.releaseCost(t)
+			}
+			return isObsolete
+		})
+		loop, payments := p.newLoop(tasks)
+		results, err := loop.RunTrackedRound(ctx, payments, client.StateSaved)
+		var unfinished []*task
+		for index, result := range results {
+			t := tasks[index]
+			if !result.IsDone {
+				unfinished = append(unfinished, t)
+			} else if p.releaseCost(t); result.Status.Included.Height != 0 {
+				p.applyUse(t, newUse(p.ledger, result.Status))
+			} else {
+				p.holdTask(t, result.Err)
+			}
+		}
+		tasks = unfinished
+		p.delayAfterFailure(ctx, &backoff, err)
+	}
+}
+
+func (p *payer) delayAfterFailure(ctx context.Context, backoff *endpoints.Backoff, err error) {
+	if err == nil {
+		backoff.RecordSuccess()
+	} else if ctx.Err() == nil {
+		p.Logger.Warn("retrying a round of withdrawals", "ledger", p.ledger.ID(), "error", err)
+		_ = poll.Sleep(ctx, backoff.RecordFailure(endpoints.MaxOutageBackoff)) // The caller notices the end of ctx.
+	}
+}
+
+func (p *payer) followOutcomes(ctx context.Context) (err error) {
+	var tasks []*task
+	var backoff endpoints.Backoff
+	// knownHeights has blocks that the latest query has covered.
+	knownHeights := make(map[*client.Ledger]uint64)
+	for {
+		if len(tasks) > 0 {
+			p.awaitChange(ctx, knownHeights)
+		}
+		if tasks, err = p.saved.takeTasks(ctx, tasks); err != nil {
+			return err
+		}
+		transfers := make([]*client.Status, len(tasks))
+		for index, t := range tasks {
+			transfers[index] = t.status
+		}
+		err := p.ledger.RefreshTransfers(ctx, transfers)
+		tasks = slices.DeleteFunc(tasks, func(t *task) bool {
+			if t.status.State.HasReached(client.StateCredited) {
+				p.applyUse(t, newUse(p.ledger, t.status))
+				return true
+			}
+			return t.isRemoved.Load()
+		})
+		p.delayAfterFailure(ctx, &backoff, err)
+	}
+}
+
+// awaitChange returns when either ledger has a block above knownHeights, which it updates, or a task arrives.
+func (p *payer) awaitChange(ctx context.Context, knownHeights map[*client.Ledger]uint64) {
+	ctx, cancel := context.WithTimeout(ctx, blockTimeout)
+	defer cancel()
+	ledgers := p.Client.Ledgers()
+	var heights [len(ledgers)]uint64
+	var group sync.WaitGroup
+	for index, ledger := range ledgers {
+		group.Go(func() {
+			if header, err := ledger.WaitForBlock(ctx, knownHeights[ledger]); err == nil {
+				heights[index] = header.Height()
+				cancel()
+			} else if !errors.Is(err, ctx.Err()) {
+				p.Logger.Warn("cannot follow a ledger", "ledger", ledger.ID(), "error", err)
+			}
+		})
+	}
+	select {
+	case <-p.saved.signal:
+		cancel()
+	case <-ctx.Done():
+	}
+	group.Wait()
+	for index, ledger := range ledgers {
+		knownHeights[ledger] = max(knownHeights[ledger], heights[index])
+	}
+}
