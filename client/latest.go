@@ -8,6 +8,7 @@ import (
 
 	"github.com/proofrelay/proofrelay/internal/bootclock"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
+	"github.com/proofrelay/proofrelay/internal/runqueue"
 	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/internal/waitrule"
 	"github.com/proofrelay/proofrelay/lightclient"
@@ -109,11 +110,11 @@ func queryLatestAfterWait[T any](ctx context.Context, l *Ledger, send request[la
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	queryQuorumOnce := sync.OnceValues(func() (latestAnswer[T], error) { return queryLatest(ctx, l, send) })
-	defer time.AfterFunc(fullGracePeriod, func() {
+	defer runqueue.AfterFunc(fullGracePeriod, func() {
 		if _, err := queryQuorumOnce(); err == nil {
 			cancel()
 		}
-	}).Stop()
+	})()
 	if answer, err := queryDueBlock(ctx, l, watched, send); err == nil {
 		return answer, nil
 	}

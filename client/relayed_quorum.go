@@ -9,6 +9,7 @@ import (
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/internal/bootclock"
+	"github.com/proofrelay/proofrelay/internal/runqueue"
 	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -163,8 +164,9 @@ func (l *Ledger) isConfirmedSince(cutoff bootclock.Time) bool {
 
 // sendChallenge records the claims with which gateway and other operators answer a new challenge.
 func (l *Ledger) sendChallenge(ctx context.Context, gateway *Endpoint) {
-	ctx, cancel := context.WithTimeout(ctx, challengeTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	defer runqueue.AfterFunc(challengeTimeout, cancel)()
 	drawn := drawChallenge()
 	answer, err := gateway.getTips(ctx, &proofrelayv1.GetTipsRequest{OmitProofs: true, Challenge: drawn.value})
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
+	"github.com/proofrelay/proofrelay/internal/runqueue"
 	"github.com/proofrelay/proofrelay/internal/waitrule"
 )
 
@@ -68,8 +69,9 @@ func (l *Ledger) suspendWatched(endpoint *Endpoint, err error) error {
 
 // pingEndpoint reports if the endpoint of watch does not respond in any way. The watch reports a lasting error itself.
 func (w *waiter) pingEndpoint(watch *waitTask) {
-	ctx, cancel := context.WithTimeout(watch.ctx, pingTimeout)
+	ctx, cancel := context.WithCancel(watch.ctx)
 	defer cancel()
+	defer runqueue.AfterFunc(pingTimeout, cancel)()
 	switch watched := watch.endpoint; {
 	case !watched.IsGateway():
 		_, _ = downloadHeader(ctx, w.selectNextLedger(w.status.Load()).selectValidator(watched), 0)

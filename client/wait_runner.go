@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/proofrelay/proofrelay/internal/parallel"
+	"github.com/proofrelay/proofrelay/internal/runqueue"
 	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/internal/waitrule"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -64,20 +65,23 @@ func (w *waiter) runWatches(ctx context.Context) error {
 	initial := w.status.Load()
 	r.rule = waitrule.NewWait(r.config, time.Now(), w.getStage(initial), w.getStageTime(initial))
 	r.primary = r.startWatch(false)
-	timer := time.NewTimer(time.Until(r.rule.GetWakeTime()))
+	timer := runqueue.NewTimer(time.Until(r.rule.GetWakeTime()))
 	defer timer.Stop()
 	for r.rule.GetStage() != waitrule.Done {
-		timer.Reset(time.Until(r.rule.GetWakeTime()))
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-timer.C:
+			if !timer.HasExpired() {
+				continue
+			}
 			r.applyEvent(waitrule.Event{Kind: waitrule.EventTimer})
 		case report := <-r.reports:
 			if err := r.handleReport(report); err != nil && r.rule.GetStage() != waitrule.Done {
 				return err
 			}
 		}
+		timer.Reset(time.Until(r.rule.GetWakeTime()))
 	}
 	return nil
 }

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/proofrelay/proofrelay/internal/parallel"
+	"github.com/proofrelay/proofrelay/internal/runqueue"
 )
 
 // SendFunc performs one attempt and verifies its answer. Attempts may overlap, and one may still be
@@ -54,13 +55,16 @@ func Ask[E, T any](ctx context.Context, order []E, timing Timing, send SendFunc[
 		}
 		initialCount := max(timing.InitialCount, 1)
 		hedgeDelay := timing.computeHedgeDelay()
-		hedgeTimer := time.NewTimer(timing.PollDuration + hedgeDelay)
+		hedgeTimer := runqueue.NewTimer(timing.PollDuration + hedgeDelay)
 		defer hedgeTimer.Stop()
 		for startAttempts(initialCount, false); runningCount > 0; {
 			select {
 			case <-ctx.Done():
 				return
 			case <-hedgeTimer.C:
+				if !hedgeTimer.HasExpired() {
+					continue
+				}
 				startAttempts(timing.Budget.TakeHedges(min(runningCount, initialCount, len(order)-startedCount)), true)
 				// Several slow endpoints in a row suggest an overload, which more attempts would worsen.
 				if hedgeCount++; timing.Latency != nil || hedgeCount > 1 {

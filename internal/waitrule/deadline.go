@@ -18,6 +18,8 @@ const (
 	maxDeferredReceiptTimeout = 4 * time.Second
 	// slackDivisor spreads the deadlines of one block's wallets over a quarter of the time in which they arrived.
 	slackDivisor = 4
+	// outageDivisor gives the gateways an eighth of an outage's duration to push the results that it has held back.
+	outageDivisor = 8
 )
 
 // Config has the constant inputs of a Wait.
@@ -63,6 +65,22 @@ func (c *Config) computeDeadline(stage Stage, startTime, blockAfter time.Time) d
 		dueTime:      slotTime.Add(OverdueDelay + max(slack, 0)/slackDivisor),
 		slackEndTime: slotTime.Add(OverdueDelay + slack),
 	}
+}
+
+// measureOutage returns the longer of the stall that the evidence of event shows and of the time by which the wait
+// exceeds a normal one. An operator whose clock is ahead cannot lengthen it.
+func (c *Config) measureOutage(stage Stage, startTime time.Time, event *Event) time.Duration {
+	normalEndTime := startTime.Add(c.Source.BlockInterval + c.Destination.BlockInterval)
+	stallDuration := selectEarlier(event.SignedTime, event.Time).Sub(GetNextSlotTime(c.getSchedule(stage), event.BlockTime))
+	return max(event.Time.Sub(normalEndTime), stallDuration)
+}
+
+// computeTolerance returns for how long after the expiry of its evidence a wallet starts no probe. Wallets that share
+// evidence must not all start theirs at once. The end of an outage releases all wallets that arrived during it, and
+// their probes would take the processors from those results.
+func (c *Config) computeTolerance(event *Event, outageDuration time.Duration) time.Duration {
+	releaseDuration := min(outageDuration/outageDivisor, c.getSlowerSchedule().BlockInterval/2)
+	return max(time.Duration(event.Jitter*float64(OverdueDelay)), event.applyJitter(releaseDuration))
 }
 
 func (c *Config) findInclusionSlot(submitTime time.Time) time.Time {

@@ -55,6 +55,8 @@ type Wait struct {
 	// clockLag is the most by which a signed time has been ahead of the wallet's clock. Without it, a gateway could explain
 	// the wait of a wallet whose clock is an hour behind with evidence that is an hour old.
 	clockLag time.Duration
+	// outageDuration is the longest delay of a ledger or of the relayers that evidence has shown.
+	outageDuration time.Duration
 
 	hasPrimary bool
 	hasReceipt bool
@@ -215,8 +217,8 @@ func (w *Wait) handleEvidence(event *Event, actions *Actions) {
 	if event.BlockTime.After(w.checkedTime) || !expiry.After(selectLater(event.Time, w.getExplainedTime())) {
 		return
 	}
-	// Wallets that share evidence must not all start their probes at its expiry.
-	w.dueTime = expiry.Add(time.Duration(event.Jitter * float64(OverdueDelay)))
+	w.outageDuration = max(w.outageDuration, w.config.measureOutage(w.stage, w.startTime, event))
+	w.dueTime = expiry.Add(w.config.computeTolerance(event, w.outageDuration))
 	w.slackEndTime = time.Time{}
 	w.pingTime = time.Time{}
 	w.attempts = attempts{claimCount: w.attempts.claimCount, hasProof: w.attempts.hasProof}

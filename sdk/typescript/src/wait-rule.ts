@@ -11,8 +11,8 @@
 
 import { MAX_OUTAGE_BACKOFF_MS, MAX_OVERLOAD_BACKOFF_MS, MIN_BACKOFF_MS } from "./backoff.ts";
 import {
-  computeCopyTime, computeDeadline, computeDeferredDeadline, computeEvidenceExpiry, type Deadline, EVIDENCE_LEAD_TIME_MS, findNextSlot,
-  isLaterStage, NO_TIME, OVERDUE_DELAY_MS, type Stage, SUBMISSION_LEAD_TIME_MS, type WaitConfig,
+  computeCopyTime, computeDeadline, computeDeferredDeadline, computeEvidenceExpiry, computeTolerance, type Deadline, EVIDENCE_LEAD_TIME_MS,
+  findNextSlot, isLaterStage, NO_TIME, OVERDUE_DELAY_MS, type Stage, SUBMISSION_LEAD_TIME_MS, type WaitConfig,
 } from "./wait-schedule.ts";
 
 /** Follows the second refusal of a transaction. */
@@ -89,6 +89,8 @@ export class WaitRule {
   readonly #config: WaitConfig;
   readonly #startTime: number;
   #stage: Stage = "inclusion";
+  /** The longest delay of a ledger or of the relayers that evidence has shown. */
+  #outageMs = 0;
   #deadline: Deadline = { dueTime: NO_TIME, slackEndTime: NO_TIME };
   /** A block time up to which no block has the next state. */
   #checkedTime = NO_TIME;
@@ -205,8 +207,10 @@ export class WaitRule {
     const { overdueTime, claimCount, hasProof } = this.#attempts;
     const explainedTime = overdueTime === NO_TIME ? this.#deadline.dueTime - OVERDUE_DELAY_MS / 2 : NO_TIME;
     if (blockTime > this.#checkedTime || expiry <= Math.max(event.time, explainedTime)) return;
-    // Wallets that share evidence must not all start their probes at its expiry.
-    this.#deadline = { dueTime: expiry + event.jitter * OVERDUE_DELAY_MS, slackEndTime: NO_TIME };
+    const normalEndTime = this.#startTime + this.#config.source.blockIntervalMs + this.#config.destination.blockIntervalMs;
+    const stallMs = Math.min(event.signedTime, event.time) - findNextSlot(schedule, blockTime);
+    this.#outageMs = Math.max(this.#outageMs, event.time - normalEndTime, stallMs);
+    this.#deadline = { dueTime: expiry + computeTolerance(this.#config, event.jitter, this.#outageMs), slackEndTime: NO_TIME };
     this.#pingTime = NO_TIME;
     this.#attempts = Object.assign(new Attempts(), { claimCount, hasProof });
     this.#keepOnlyWatch(event.role, actions);

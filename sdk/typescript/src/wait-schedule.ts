@@ -17,6 +17,8 @@ const MAX_RECEIPT_TIMEOUT_MS = 2000;
 const MAX_DEFERRED_RECEIPT_TIMEOUT_MS = 4000;
 /** Spreads the deadlines of one block's wallets over a quarter of the time in which they arrived. */
 const SLACK_DIVISOR = 4;
+/** Gives the gateways an eighth of an outage's duration to push the results that it has held back. */
+const OUTAGE_DIVISOR = 8;
 
 /** What a transaction waits for, in the order in which a transfer passes the stages. */
 const STAGES = ["inclusion", "credit", "settlement", "done"] as const;
@@ -92,4 +94,13 @@ export function computeCopyTime({ source, destination, expectsReceipt, defersSav
 export function computeEvidenceExpiry(schedule: Schedule, blockTime: number, signedTime: number): number {
   const slotTime = findNextSlot(schedule, blockTime);
   return OVERDUE_DELAY_MS + (signedTime > slotTime ? signedTime + Math.min(signedTime - slotTime, schedule.blockIntervalMs) : slotTime);
+}
+
+/**
+ * Returns for how long after the expiry of its evidence a wallet starts no probe. Wallets that share evidence must not all
+ * start theirs at once, and the end of an outage releases all wallets that arrived during it.
+ */
+export function computeTolerance({ source, destination }: WaitConfig, jitter: number, outageMs: number): number {
+  const releaseMs = Math.min(outageMs / OUTAGE_DIVISOR, Math.max(source.blockIntervalMs, destination.blockIntervalMs) / 2);
+  return Math.max(jitter * OVERDUE_DELAY_MS, (0.5 + jitter) * releaseMs);
 }
