@@ -25,8 +25,8 @@ const (
 	blockOperations = 200
 	// selectionsPerInterval is the rate at which heights are selected in the second half of an interval.
 	selectionsPerInterval = 4
-	// A selected state waits for its write during at most this time and this many operations. It shares no memory with
-	// later states wherever those have changed.
+	// A selected state waits for its write during at most maxHoldTime. It shares no memory with later states wherever
+	// those have changed, so a state of over maxCheckpointOperations entries also waits for at most maxHoldOperations.
 	maxHoldTime       = 2 * time.Minute
 	maxHoldOperations = 1_000_000
 )
@@ -88,17 +88,23 @@ func (c *checkpointer) recordState(state *ledger.State, height uint64, operation
 	intervalOperations := min(max(entryCount, minCheckpointOperations), maxCheckpointOperations)
 	blockShare := max(float64(operationCount)/float64(intervalOperations), 1/float64(c.maxBlockCount))
 	c.intervalShare += blockShare
-	// A hold ends within a quarter of an interval, and so before the next selection.
-	c.holdShare -= max(4*blockShare, float64(operationCount)/maxHoldOperations, c.blockInterval.Seconds()/maxHoldTime.Seconds())
+	// A hold ends within half of an interval, and so by the next selection.
+	holdStep := max(2*blockShare, c.blockInterval.Seconds()/maxHoldTime.Seconds())
+	if entryCount > maxCheckpointOperations {
+		holdStep = max(holdStep, float64(operationCount)/maxHoldOperations)
+	}
+	c.holdShare -= holdStep
 	if c.intervalShare < 0.5 || (c.intervalShare < 1 && hashHeight(height) >= selectionsPerInterval*blockShare) {
 		return
 	}
 	c.intervalShare = 0
-	c.held = state
 	c.holdShare = 0
-	if entryCount >= minCheckpointOperations && 4*blockShare < 1 {
-		c.holdShare = rand.Float64()
+	// The selected block counts, so that a hold of few large blocks can also be empty. A state that replaces an
+	// unwritten one is overdue.
+	if entryCount >= minCheckpointOperations && c.held == nil {
+		c.holdShare = rand.Float64() - holdStep
 	}
+	c.held = state
 }
 
 // hashHeight returns a number in [0, 1) that is the same on all validators.

@@ -53,6 +53,31 @@ func TestValidatorsSelectTheSameHeightsAndWriteThemAtDifferentTimes(t *testing.T
 	}
 }
 
+// A block of 100,000 transfers a second has a sixth of the interval of 7 million entries.
+func TestValidatorsSpreadTheirWritesOverSeveralLargeBlocks(t *testing.T) {
+	const validatorCount = 1000
+	writeCounts := make(map[uint64]int)
+	for range validatorCount {
+		c := &checkpointer{maxBlockCount: math.MaxUint64, blockInterval: 12 * time.Second}
+		height := uint64(0)
+		for c.held == nil || c.holdShare > 0 {
+			height++
+			c.recordState(new(ledger.State), height, 1_200_000, 7_000_000)
+		}
+		writeCounts[height]++
+	}
+	require.Len(t, writeCounts, 3)
+	for height, count := range writeCounts {
+		require.Less(t, count, validatorCount/2, "validators that write at height %d", height)
+	}
+}
+
+func TestHoldOfAVeryLargeStateEndsAfterMaxHoldOperations(t *testing.T) {
+	c := &checkpointer{maxBlockCount: math.MaxUint64, held: new(ledger.State), holdShare: 1}
+	c.recordState(new(ledger.State), 1, maxHoldOperations, 100_000_000)
+	require.LessOrEqual(t, c.holdShare, 0.0)
+}
+
 func TestFirstCheckpointOfEachLaterPeriodBecomesABalanceSnapshot(t *testing.T) {
 	f := newDraftFixture(t)
 	f.CommitEmptyBlocks(9)
