@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -197,9 +198,10 @@ func (r *recorder) getBlock(ledgerID string, height uint64) block {
 
 // findFirstHeight returns the first height that was proposed at or after offset, or else the next to be proposed.
 func (r *recorder) findFirstHeight(ledgerID string, offset time.Duration) uint64 {
-	for height := uint64(1); ; height++ {
-		if proposalOffset := r.getBlock(ledgerID, height).proposalOffset; proposalOffset == 0 || proposalOffset >= offset {
-			return height
-		}
-	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return 1 + uint64(sort.Search(len(r.blocks), func(index int) bool {
+		proposalOffset := r.blocks[blockKey{ledgerID, uint64(index) + 1}].proposalOffset
+		return proposalOffset == 0 || proposalOffset >= offset
+	}))
 }
