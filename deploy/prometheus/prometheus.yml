@@ -4,7 +4,7 @@ global:
   scrape_interval: 15s
   evaluation_interval: 15s
 
-rule_files: [alerts.yml, gateway_alerts.yml]
+rule_files: [alerts.yml, custody_alerts.yml, gateway_alerts.yml]
 
 scrape_configs:
   - job_name: proofrelay-validator
@@ -22,3 +22,8 @@ scrape_configs:
   - job_name: proofrelay-gateway
     static_configs:
       - targets: ["gateway-0.example.org:7301", "gateway-1.example.org:7301"]
+
+  # Only an exchange runs this service. Remove the job otherwise.
+  - job_name: proofrelay-custody
+    static_configs:
+      - targets: ["custody-0.example.org:7401", "custody-1.example.org:7401"]

@@ -116,9 +116,9 @@ type testReplica struct {
 	url string
 	// stop ends the replica. The service does nothing at its end, so that equals a crash.
 	stop func()
-	// logPath and processID are set by startProcess.
-	logPath   string
-	processID int
+	// logPath is set by startProcess, and cpuTime when that process has stopped.
+	logPath string
+	cpuTime time.Duration
 }
 
 // startReplica runs the service in this process.
@@ -163,10 +163,11 @@ func (w *testWallet) startProcess(location, settings string) *testReplica {
 	command := exec.Command(w.network.Executable, "custody", "--config", configPath)
 	command.Stderr = log
 	require.NoError(w.t, command.Start())
-	w.hasStarted, r.processID = true, command.Process.Pid
+	w.hasStarted = true
 	r.stop = sync.OnceFunc(func() {
 		assert.NoError(w.t, command.Process.Kill())
 		_ = command.Wait() // It reports the signal.
+		r.cpuTime = command.ProcessState.UserTime() + command.ProcessState.SystemTime()
 	})
 	w.t.Cleanup(func() {
 		r.stop()

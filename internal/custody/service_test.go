@@ -49,6 +49,9 @@ func TestService(t *testing.T) {
 			custodytest.RunOnEachDatabase(t, func(t *testing.T, location string) { test(t, newTestWallet(t, network, 100_000), location) })
 		})
 	}
+	runOnWallet("an ID pays once through PgBouncer", func(t *testing.T, w *testWallet) {
+		testPaysOnce(t, w, custodytest.StartPostgres(t).StartConnectionPool())
+	})
 	runOnWallet("a bad request changes nothing", testRefusesBadRequests)
 	runOnWallet("every route matches the OpenAPI document", testMatchesDescription)
 	runOnWallet("a lost database changes no answer", testSurvivesLostDatabase)

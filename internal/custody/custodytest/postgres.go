@@ -67,6 +67,30 @@ func (p *Postgres) StartStandby() *Postgres {
 	return standby
 }
 
+// StartConnectionPool returns the URL of a PgBouncer that assigns each transaction to any session of p.
+func (p *Postgres) StartConnectionPool() string {
+	path, err := exec.LookPath("pgbouncer")
+	if err != nil {
+		path = "/usr/sbin/pgbouncer"
+	}
+	if _, err := os.Stat(path); err != nil && os.Getenv("CI") == "" {
+		p.t.Skip("PgBouncer is not installed")
+	}
+	config := fmt.Sprintf("[databases]\npostgres = host=%s user=custody\n"+
+		"[pgbouncer]\nunix_socket_dir = %[1]s\nlisten_port = 6432\nauth_type = any\npool_mode = transaction\n", p.directory)
+	require.NoError(p.t, os.WriteFile(filepath.Join(p.directory, "pgbouncer.ini"), []byte(config), 0o644))
+	pool := exec.Command(path, "pgbouncer.ini")
+	pool.Dir, pool.SysProcAttr = p.directory, &p.attributes
+	require.NoError(p.t, pool.Start())
+	p.t.Cleanup(func() {
+		assert.NoError(p.t, pool.Process.Kill())
+		_ = pool.Wait() // It reports the signal.
+	})
+	location := p.URL + "&port=6432"
+	p.awaitServer(location)
+	return location + "&default_query_exec_mode=cache_describe"
+}
+
 // GetFailoverURL returns a URL that selects whichever of p and standby accepts writes.
 func (p *Postgres) GetFailoverURL(standby *Postgres) string {
 	return fmt.Sprintf("postgres://custody@/postgres?host=%s,%s", p.directory, standby.directory)
@@ -147,5 +171,9 @@ func (p *Postgres) startServer() {
 	p.server = p.newCommand("postgres", "-D", "data", "-k", p.directory, "-c", "listen_addresses=")
 	require.NoError(p.t, p.server.Start())
 	p.t.Cleanup(p.Kill)
-	require.Eventually(p.t, func() bool { return p.newCommand("pg_isready", "--dbname", p.URL).Run() == nil }, time.Minute, 20*time.Millisecond)
+	p.awaitServer(p.URL)
+}
+
+func (p *Postgres) awaitServer(location string) {
+	require.Eventually(p.t, func() bool { return p.newCommand("pg_isready", "--dbname", location).Run() == nil }, time.Minute, 20*time.Millisecond)
 }
