@@ -8,7 +8,7 @@ export default defineConfig(
   javascript.configs.recommended,
   { rules: { eqeqeq: "error", "no-var": "error", "prefer-const": "error" } },
   {
-    files: ["sdk/typescript/**/*.ts", "examples/wallet/**/*.ts"],
+    files: ["sdk/typescript/**/*.ts", "examples/**/*.ts"],
     extends: [typescript.configs.strictTypeChecked],
     languageOptions: { parserOptions: { projectService: true } },
     rules: {

@@ -14,8 +14,10 @@ import (
 	"github.com/proofrelay/proofrelay/internal/custody/database"
 	"github.com/proofrelay/proofrelay/internal/custody/deposits"
 	"github.com/proofrelay/proofrelay/internal/custody/events"
+	"github.com/proofrelay/proofrelay/internal/custody/exchangeimport"
 	"github.com/proofrelay/proofrelay/internal/custody/sweeps"
 	"github.com/proofrelay/proofrelay/internal/custody/webhooks"
+	"github.com/proofrelay/proofrelay/internal/custody/withdrawals"
 	"github.com/proofrelay/proofrelay/internal/fileio/textfile"
 	"github.com/proofrelay/proofrelay/internal/fileio/tomlfile"
 	"github.com/proofrelay/proofrelay/internal/keyfile"
@@ -45,6 +47,11 @@ type depositConfig struct {
 		URL        string `toml:"url,omitempty"`
 		SecretFile string `toml:"secret_file,omitempty"`
 	} `toml:"webhook,omitempty"`
+	Import struct {
+		// ExchangeDatabase is a file or a postgres:// URL.
+		ExchangeDatabase string `toml:"exchange_database,omitempty"`
+		Ledger           string `toml:"ledger,omitempty"`
+	} `toml:"import,omitempty"`
 }
 
 type ledgerSweepConfig struct {
@@ -53,7 +60,7 @@ type ledgerSweepConfig struct {
 	MaxHotAmounts map[string]protocol.Amount `toml:"max_hot_amounts,omitempty"`
 }
 
-var depositSchemas = []database.Schema{deposits.Schema}
+var depositSchemas = []database.Schema{deposits.Schema, exchangeimport.Schema}
 
 func (c *depositConfig) listColdAddresses() (addresses []string) {
 	for _, sweep := range c.Sweep.Ledgers {
@@ -92,7 +99,37 @@ func (s *service) addDepositSide(ctx context.Context) (err error) {
 		s.addLoop("deposits/"+ledger.ID(), scanner.FollowTip)
 		s.addLoop("rescan/"+ledger.ID(), scanner.ScanEarlierBlocks)
 	}
-	return deposits.BindSeed(ctx, s.db, receiver.Seed)
+	if err := deposits.BindSeed(ctx, s.db, receiver.Seed); err != nil {
+		return err
+	}
+	if err := s.importExchange(ctx); err != nil {
+		return fmt.Errorf("import.exchange_database: %w", err)
+	}
+	return nil
+}
+
+func (s *service) importExchange(ctx context.Context) error {
+	source, ledgerID := s.config.Import.ExchangeDatabase, s.config.Import.Ledger
+	switch {
+	case source == "" && ledgerID == "":
+		return nil
+	case source == "" || ledgerID == "":
+		return errors.New("it and import.ledger need each other")
+	case s.config.Withdrawals.EarlierPayments.Program != withdrawals.ProgramExchange:
+		return fmt.Errorf("set withdrawals.earlier_payments.program to %q, so that no withdrawal is paid again", withdrawals.ProgramExchange)
+	case !database.IsURL(source):
+		source = s.config.resolvePath(source)
+	}
+	ledger, ledgerErr := s.client.GetLedger(ledgerID)
+	hotKey, keyErr := protocol.GetSignerKey(s.signer)
+	if err := cmp.Or(ledgerErr, keyErr); err != nil {
+		return err
+	}
+	isImported, err := exchangeimport.ImportOnce(ctx, s.db, source, ledger, hotKey)
+	if isImported && err == nil {
+		s.logger.Info("imported the example exchange's database", "ledger", ledger.ID())
+	}
+	return err
 }
 
 func (s *service) parseColdAddresses() (map[string]protocol.Address, error) {

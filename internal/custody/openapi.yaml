@@ -115,6 +115,7 @@ paths:
     get:
       operationId: listEvents
       summary: Read the events after a cursor. Each arrives at least once.
+      description: A configured webhook gets each Event as the body of a POST, signed by the Standard Webhooks specification.
       parameters:
         - { name: cursor, in: query, description: That of an earlier page. Omit it to read from the start., schema: { type: string } }
         - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 10000, default: 1000 } }
@@ -341,12 +342,37 @@ components:
       required: [id, type, timestamp, data]
       properties:
         id: { type: string, description: It is the same after any restore. }
-        type: { type: string, description: "The data of the type withdrawal is a Withdrawal, and that of any other a Deposit." }
+        type: { type: string, description: "deposit or sweep (a Deposit), withdrawal, imported_balance or skipped_withdrawal. Ignore any other." }
         timestamp: { type: string, format: date-time }
         data:
           anyOf:
             - $ref: "#/components/schemas/Withdrawal"
             - $ref: "#/components/schemas/Deposit"
+            - $ref: "#/components/schemas/ImportedBalance"
+            - $ref: "#/components/schemas/SkippedWithdrawal"
+    ImportedBalance:
+      type: object
+      description: The sum of the deposits with one denom and memo that the example exchange of an earlier release had credited.
+      required: [ledger, address, denom, amount, memo]
+      properties:
+        ledger: { type: string }
+        address: { type: string }
+        denom: { type: string }
+        amount: { $ref: "#/components/schemas/Amount" }
+        memo: { type: string }
+    SkippedWithdrawal:
+      type: object
+      description: A withdrawal of that exchange whose ID the service cannot store. The service does not pay it.
+      required: [id, receiver, denom, amount, reason]
+      properties:
+        id: { type: string }
+        receiver: { type: string }
+        denom: { type: string }
+        amount: { $ref: "#/components/schemas/Amount" }
+        memo: { type: string }
+        outcome: { type: string, description: It is absent if the withdrawal was open. }
+        transaction_id: { $ref: "#/components/schemas/Hash" }
+        reason: { type: string }
     Deposit:
       type: object
       required: [ledger, height, time, address, sender, denom, amount]

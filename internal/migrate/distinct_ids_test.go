@@ -1,7 +1,6 @@
 package migrate
 
 import (
-	"encoding/json"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -34,19 +33,4 @@ func TestIDsOfOneJournalStayDistinct(t *testing.T) {
 	require.Equal(t, []string{"weiß"}, ids.ListPaymentIDs("Weiß"))
 	require.Equal(t, []string{"weiss"}, ids.ListPaymentIDs("Weiss"))
 	require.Equal(t, ids.NormalizeID("Fuss"), ids.NormalizeID("Fuß"))
-}
-
-func TestReportAddsTheCurrentFieldsToAnEarlierWithdrawal(t *testing.T) {
-	decode := func(record any) (fields ReportedWithdrawal) {
-		encoded, err := json.Marshal(record)
-		require.NoError(t, err)
-		require.NoError(t, json.Unmarshal(encoded, &fields))
-		return fields
-	}
-	transaction := make(protocol.SignedTransaction, 256)
-	fields := decode(exchangeWithdrawal{Transaction: transaction, Outcome: "paid"})
-	require.JSONEq(t, `"paid"`, string(fields["state"]))
-	require.JSONEq(t, `"`+transaction.ID().String()+`"`, string(fields["transaction_id"]))
-	require.Contains(t, fields, "transaction")
-	require.Equal(t, ReportedWithdrawal{"state": []byte(`"signed"`)}, decode(map[string]string{"state": "signed"}))
 }

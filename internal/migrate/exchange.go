@@ -7,31 +7,88 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/payout/store"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// These are tables of the example exchange. Releases 0.1.0 and 0.2.0 kept their transactions in the withdrawals, and the
-// hot wallet's executed transfers by memo. Release 0.3.0 used the tables of a payout store instead, and needs no import.
+// The example exchange of releases 0.1.0 to 0.3.0 kept one hot wallet. It stored the sum of the deposits for each denom and
+// memo, and the blocks that those sums cover, but no deposit IDs. It paid each withdrawal with its ID as the memo.
+//
+// Releases 0.1.0 and 0.2.0 kept their transactions in the withdrawals, and the hot wallet's executed transfers by memo.
+// Release 0.3.0 kept them in the tables of a payout store.
 const (
-	exchangeCursors   store.Table[client.Cursor]      = "v1/cursors"
-	exchangeCredits   store.Table[protocol.Amount]    = "v1/credits"
-	openWithdrawals   store.Table[exchangeWithdrawal] = "v1/open_withdrawals"
-	closedWithdrawals store.Table[exchangeWithdrawal] = "v1/closed_withdrawals"
-	sentTransfers     store.Table[[]*payment]         = "v1/sent_transfers"
+	// exchangeVersions has only the key "database", which release 0.3.0 set to lastExchangeVersion.
+	exchangeVersions store.Table[int] = "versions"
+	// exchangeCursors has "deposits", the next block to credit, and "start", the lowest credited block if that is not the first.
+	exchangeCursors store.Table[client.Cursor] = "v1/cursors"
+	// exchangeCredits is keyed by "DENOM MEMO".
+	exchangeCredits store.Table[protocol.Amount] = "v1/credits"
+	// exchangeGaps and exchangePendingRanges map the first height of each uncredited range below the cursor to its last.
+	exchangeGaps          store.Table[uint64]             = "v1/gaps"
+	exchangePendingRanges store.Table[uint64]             = "v1/pending_ranges"
+	openWithdrawals       store.Table[exchangeWithdrawal] = "v1/open_withdrawals"
+	closedWithdrawals     store.Table[exchangeWithdrawal] = "v1/closed_withdrawals"
+	sentTransfers         store.Table[[]*payment]         = "v1/sent_transfers"
 
-	depositCursorKey = "deposits"
+	lastExchangeVersion = 2
 )
+
+// payoutTables are the tables of a payout store of release 0.3.0.
+var payoutTables = []string{string(metadataTable), string(entriesTable), string(attributedTable), string(paymentsTable), string(skippedRangesTable)}
+
+// ListExchangeTables returns the tables that ParseExchange needs.
+func ListExchangeTables() []string {
+	return append([]string{
+		string(exchangeVersions), string(exchangeCursors), string(exchangeCredits), string(exchangeGaps), string(exchangePendingRanges),
+		string(openWithdrawals), string(closedWithdrawals), string(sentTransfers),
+	}, payoutTables...)
+}
+
+// ExchangeTables has the stored values of one snapshot of an example exchange's database, by table and key.
+type ExchangeTables map[string]map[string][]byte
+
+// Exchange is the contents of an example exchange's database.
+type Exchange struct {
+	// Balances has the deposits of exactly the blocks in CreditedHeights.
+	Balances        []ExchangeBalance
+	CreditedHeights eventlog.Ranges
+	// NextHeight is the lowest block that the exchange would still have credited.
+	NextHeight  uint64
+	Withdrawals []ExchangeWithdrawal
+
+	tables       ExchangeTables
+	cursorHeight uint64
+	open, closed map[string]exchangeWithdrawal
+}
+
+// ExchangeBalance is the sum of the deposits with one denom and memo.
+type ExchangeBalance struct {
+	protocol.Coin
+	Memo string `json:"memo"`
+}
+
+// ExchangeWithdrawal is a request that the exchange has stored.
+type ExchangeWithdrawal struct {
+	Withdrawal
+	// Outcome is empty for an open withdrawal. It is otherwise "paid", "refunded", "unknown", or says why the request is invalid.
+	Outcome       string
+	TransactionID protocol.Hash
+}
 
 type exchangeWithdrawal struct {
 	Withdrawal
-	Transaction protocol.SignedTransaction `json:"transaction"`
-	RecoveredID protocol.Hash              `json:"recovered_id"`
-	RefundedIDs []protocol.Hash            `json:"refunded_ids"`
-	Outcome     string                     `json:"outcome"`
+	Outcome string `json:"outcome"`
+	// TransactionID is of release 0.3.0, and the remaining fields are of the earlier ones.
+	TransactionID protocol.Hash              `json:"transaction_id"`
+	Transaction   protocol.SignedTransaction `json:"transaction"`
+	RecoveredID   protocol.Hash              `json:"recovered_id"`
+	RefundedIDs   []protocol.Hash            `json:"refunded_ids"`
 }
 
 func (w exchangeWithdrawal) convertToEntry() Entry {
@@ -45,44 +102,67 @@ func (w exchangeWithdrawal) convertToEntry() Entry {
 	return entry
 }
 
-// ReportedWithdrawal has the JSON fields of a stored withdrawal of the example exchange. Decoding adds the fields "state" and
-// "transaction_id" to a withdrawal of release 0.1.0 or 0.2.0, as far as its other fields imply them.
-type ReportedWithdrawal map[string]json.RawMessage
-
-// UnmarshalJSON implements json.Unmarshaler.
-func (w *ReportedWithdrawal) UnmarshalJSON(stored []byte) error {
-	var record exchangeWithdrawal
-	if err := json.Unmarshal(stored, &record); err != nil {
-		return err
+// decodeTable adds its failure to err.
+func decodeTable[V any](tables ExchangeTables, table store.Table[V], err *error) map[string]V {
+	values := make(map[string]V)
+	for key, encoded := range tables[string(table)] {
+		var value V
+		if decodeErr := json.Unmarshal(encoded, &value); decodeErr != nil {
+			*err = cmp.Or(*err, fmt.Errorf("key %q of table %s: %w", key, string(table), decodeErr))
+		}
+		values[key] = value
 	}
-	implied := make(map[string]any)
-	if id := record.convertToEntry().TransactionID; !id.IsZero() {
-		implied["transaction_id"] = id
-	}
-	if record.Outcome == string(StatePaid) {
-		implied["state"] = StatePaid
-	}
-	encoded, err := json.Marshal(implied)
-	fields := (*map[string]json.RawMessage)(w)
-	// The stored fields replace the implied ones.
-	return cmp.Or(err, json.Unmarshal(encoded, fields), json.Unmarshal(stored, fields))
+	return values
 }
 
-// CheckExchangeOwner compares the contents of a database of release 0.1.0 or 0.2.0, which names no network, ledger and
-// address, with ledger and sender. Call it before the database is bound to those.
-func CheckExchangeOwner(ctx context.Context, database store.Store, ledger *client.Ledger, sender protocol.PublicKey) error {
-	var cursor client.Cursor
-	var credits map[string]protocol.Amount
-	err := database.View(func(tx store.Transaction) error {
-		var cursorErr, creditsErr error
-		cursor, cursorErr = exchangeCursors.Get(tx, depositCursorKey)
-		credits, creditsErr = exchangeCredits.Scan(tx, "")
-		open, openErr := openWithdrawals.Scan(tx, "")
-		closed, closedErr := closedWithdrawals.Scan(tx, "")
-		maps.Copy(closed, open)
-		return cmp.Or(cursorErr, creditsErr, openErr, closedErr, checkExchangeSigner(closed, ledger, sender))
-	})
-	if err != nil || cursor.Height <= 1 {
+// ParseExchange decodes the database of any release from 0.1.0 to 0.3.0.
+func ParseExchange(tables ExchangeTables) (_ *Exchange, err error) {
+	if version := decodeTable(tables, exchangeVersions, &err)["database"]; version > lastExchangeVersion {
+		return nil, fmt.Errorf("it has version %d, expected at most %d", version, lastExchangeVersion)
+	}
+	cursors, credits := decodeTable(tables, exchangeCursors, &err), decodeTable(tables, exchangeCredits, &err)
+	e := &Exchange{
+		tables: tables, cursorHeight: max(cursors["deposits"].Height, 1),
+		open: decodeTable(tables, openWithdrawals, &err), closed: decodeTable(tables, closedWithdrawals, &err),
+	}
+	if len(cursors)+len(e.open)+len(e.closed) == 0 {
+		return nil, errors.New("it has no deposit cursor and no withdrawal, expected the database of an example exchange")
+	}
+	e.NextHeight = e.cursorHeight
+	e.CreditedHeights = e.CreditedHeights.Union(eventlog.HeightRange{First: max(cursors["start"].Height, 1), Last: e.cursorHeight - 1})
+	for _, table := range []store.Table[uint64]{exchangeGaps, exchangePendingRanges} {
+		for key, lastHeight := range decodeTable(tables, table, &err) {
+			firstHeight, parseErr := strconv.ParseUint(key, 10, 64)
+			e.CreditedHeights, err = e.CreditedHeights.Subtract(eventlog.HeightRange{First: firstHeight, Last: lastHeight}), cmp.Or(err, parseErr)
+			if table == exchangePendingRanges {
+				e.NextHeight = min(e.NextHeight, firstHeight)
+			}
+		}
+	}
+	for _, account := range slices.Sorted(maps.Keys(credits)) {
+		denom, memo, _ := strings.Cut(account, " ")
+		e.Balances = append(e.Balances, ExchangeBalance{protocol.Coin{Denom: denom, Amount: credits[account]}, memo})
+	}
+	for _, withdrawals := range []map[string]exchangeWithdrawal{e.open, e.closed} {
+		for _, key := range slices.Sorted(maps.Keys(withdrawals)) {
+			stored := withdrawals[key]
+			entry := stored.convertToEntry()
+			e.Withdrawals = append(e.Withdrawals, ExchangeWithdrawal{entry.Withdrawal, stored.Outcome, cmp.Or(stored.TransactionID, entry.TransactionID)})
+		}
+	}
+	return e, err
+}
+
+// CheckOwner fails if e is not of sender on ledger. A database of release 0.1.0 or 0.2.0 names neither, so its transactions,
+// its cursor and its denoms are compared with them.
+func (e *Exchange) CheckOwner(ctx context.Context, ledger *client.Ledger, sender protocol.PublicKey) (err error) {
+	stored, isBound := decodeTable(e.tables, metadataTable, &err)[metadataKey]
+	if isBound && (stored.NetworkID != ledger.Identity().NetworkID || stored.Sender != protocol.FormatAddress(ledger.ID(), sender.Address())) {
+		return cmp.Or(err, fmt.Errorf("it belongs to %s of network %s", stored.Sender, stored.NetworkID))
+	}
+	withdrawals := maps.Clone(e.closed)
+	maps.Copy(withdrawals, e.open)
+	if err := cmp.Or(err, checkExchangeSigner(withdrawals, ledger, sender)); err != nil || isBound {
 		return err
 	}
 	tip, err := ledger.GetTip(ctx)
@@ -90,15 +170,14 @@ func CheckExchangeOwner(ctx context.Context, database store.Store, ledger *clien
 		return err
 	}
 	parameters, err := ledger.GetParameters(ctx)
-	if err := cmp.Or(err, ledger.CheckStartHeight(tip, "cursor", cursor.Height)); err != nil {
+	if err := cmp.Or(err, ledger.CheckStartHeight(tip, "cursor", e.cursorHeight)); err != nil {
 		return err
 	}
-	for account := range credits {
-		denom, _, _ := strings.Cut(account, " ")
-		if parameters.FindDenom(denom) != nil {
+	for _, balance := range e.Balances {
+		if parameters.FindDenom(balance.Denom) != nil {
 			return nil
 		}
-		err = fmt.Errorf("it has deposits of denom %q, and of none that ledger %s lists", denom, ledger.ID())
+		err = fmt.Errorf("it has deposits of denom %q, and of none that ledger %s lists", balance.Denom, ledger.ID())
 	}
 	return err
 }
@@ -120,23 +199,24 @@ func checkExchangeSigner(withdrawals map[string]exchangeWithdrawal, ledger *clie
 	return mismatch
 }
 
-// ImportExchange turns the transactions in a database of release 0.1.0 or 0.2.0 into records and payments of a search.
-// Those releases did not record which blocks they had skipped, so no block counts as read.
-func ImportExchange(tx store.Transaction) error {
-	open, openErr := openWithdrawals.Scan(tx, "")
-	closed, closedErr := closedWithdrawals.Scan(tx, "")
-	transfers, transfersErr := sentTransfers.Scan(tx, "")
-	if err := errors.Join(openErr, closedErr, transfersErr); err != nil {
-		return err
+// CopyPayments adds what e knows about its transactions to the store of a Search with IsMemoID. A repetition changes nothing.
+// Releases 0.1.0 and 0.2.0 did not record which blocks they had skipped, so none of theirs counts as read.
+func (e *Exchange) CopyPayments(tx store.Transaction) (err error) {
+	for _, table := range payoutTables {
+		for key, value := range e.tables[table] {
+			if err := tx.Put(table, key, value); err != nil {
+				return err
+			}
+		}
 	}
 	var entries []Entry
-	for _, withdrawal := range open {
+	for _, withdrawal := range e.open {
 		entries = append(entries, withdrawal.convertToEntry())
 	}
 	var payments []*payment
-	for memo, executed := range transfers {
-		// A closed withdrawal never reaches the payer.
-		if _, isClosed := closed[memo]; isClosed {
+	for memo, executed := range decodeTable(e.tables, sentTransfers, &err) {
+		// A closed withdrawal is never searched for.
+		if _, isClosed := e.closed[memo]; isClosed {
 			continue
 		}
 		for _, payment := range executed {
@@ -145,7 +225,7 @@ func ImportExchange(tx store.Transaction) error {
 		payments = append(payments, executed...)
 	}
 	search := &Search{IsMemoID: true, NormalizeID: func(id string) string { return id }}
-	if err := importEntries(tx, entries, search.NormalizeID); err != nil {
+	if err := cmp.Or(err, importEntries(tx, entries, search.NormalizeID)); err != nil {
 		return err
 	}
 	return search.putPayments(tx, payments)

@@ -2,6 +2,7 @@ package migrate
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
@@ -335,14 +336,22 @@ func TestExchangeOfRelease020IsImported(t *testing.T) {
 	}
 	signed := withdrawals["signed"]
 	signed.ID = "random"
-	require.NoError(t, s.Store.Update(func(tx store.Transaction) error {
-		return errors.Join(
-			openWithdrawals.Put(tx, "signed", exchangeWithdrawal{Withdrawal: withdrawals["signed"], Transaction: s.signSend(signed, s.computeWindowEnd(2))}),
-			openWithdrawals.Put(tx, "recovered", exchangeWithdrawal{Withdrawal: withdrawals["recovered"], RecoveredID: ids["recovered"]}),
-			sentTransfers.Put(tx, "searched", []*payment{{Withdrawal: newWithdrawal("", 1), TransactionID: ids["searched"]}}),
-			ImportExchange(tx),
-		)
-	}))
+	encode := func(value any) []byte {
+		encoded, err := json.Marshal(value)
+		require.NoError(t, err)
+		return encoded
+	}
+	exchange, err := ParseExchange(ExchangeTables{
+		string(openWithdrawals): {
+			"signed":    encode(exchangeWithdrawal{Withdrawal: withdrawals["signed"], Transaction: s.signSend(signed, s.computeWindowEnd(2))}),
+			"recovered": encode(exchangeWithdrawal{Withdrawal: withdrawals["recovered"], RecoveredID: ids["recovered"]}),
+		},
+		string(sentTransfers): {"searched": encode([]*payment{{Withdrawal: newWithdrawal("", 1), TransactionID: ids["searched"]}})},
+	})
+	require.NoError(t, err)
+	for range 2 {
+		require.NoError(t, s.Store.Update(exchange.CopyPayments))
+	}
 	s.FirstHeight = s.LastHeight + 1
 	for id, withdrawal := range withdrawals {
 		finding := s.findPayment(withdrawal)

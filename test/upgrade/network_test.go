@@ -33,7 +33,6 @@ const (
 
 var (
 	clockOffset         = flag.Duration("clock-offset", 0, "run the programs this much later than the machine's clock")
-	exchangePath        = flag.String("exchange", "", "absolute path of a binary to use instead of examples/exchange")
 	keepsPaymentIDDelay = flag.Bool("full-delay", false, "wait the real five minutes until an upgraded ledger accepts payment IDs")
 
 	addressPattern = regexp.MustCompile(`127\.0\.0\.1:\d+`)
@@ -45,8 +44,6 @@ type oldNetwork struct {
 	t             *testing.T
 	workDirectory string
 	buildFlags    []string
-	// exchangeExecutable is empty until runExchange needs it.
-	exchangeExecutable string
 }
 
 func unpackNetwork(t *testing.T) *oldNetwork { return unpackArchive(t, "testdata/version1.tar.gz") }

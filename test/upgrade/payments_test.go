@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -68,10 +67,7 @@ func TestPaymentsOfRelease030AreNotRepeated(t *testing.T) {
 	require.Contains(t, n.runCommand("balance --json "+n.getAddress("carol.key", "osprey")+" uosp kestrel/uusd"),
 		`[{"denom":"uosp","amount":"1"},{"denom":"kestrel/uusd","amount":"10010"}]`)
 
-	for _, database := range []string{"exchange.db", "lost.db"} {
-		n.runExchange(database, map[string]int{"paid": 1, "saved": 10, "signed": 100, "new": 1000}, "ukes customer", "5000")
-		require.Regexp(t, `^1111 kestrel/ukes`, n.runCommand("balance "+n.getAddress("dave.key", "osprey")))
-	}
+	n.requireCustodyResumes(map[string]int{"paid": 1, "saved": 10, "signed": 100, "new": 1000}, 0, "1111")
 }
 
 // shortenPaymentIDDelay builds programs whose upgraded ledgers accept payment IDs after three blocks instead of five
@@ -95,43 +91,4 @@ func (n *oldNetwork) shortenPaymentIDDelay() {
 	require.NoError(n.t, err)
 	n.buildFlags = []string{"-overlay", n.writeFile("overlay.json", string(encoded))}
 	n.Executable = devnettest.BuildCommand(n.t, "proofrelay", n.buildFlags...)
-}
-
-// runExchange requests withdrawals of ukes to dave, by ID and amount. It runs the example exchange until they are paid
-// and account has the expected credit.
-func (n *oldNetwork) runExchange(database string, amounts map[string]int, account, expectedCredit string) {
-	t := n.t
-	if n.exchangeExecutable == "" {
-		if n.exchangeExecutable = *exchangePath; n.exchangeExecutable == "" {
-			n.exchangeExecutable = devnettest.BuildCommand(t, "../examples/exchange", n.buildFlags...)
-		}
-	}
-	dave := n.getAddress("dave.key", "osprey")
-	var requests strings.Builder
-	for id, amount := range amounts {
-		fmt.Fprintf(&requests, `{"id":%q,"receiver":%q,"denom":"ukes","amount":"%d"}`+"\n", id, dave, amount)
-	}
-	type exchangeReport struct {
-		Credits map[string]string                   `json:"credits"`
-		Closed  map[string]struct{ Outcome string } `json:"closed_withdrawals"`
-	}
-	// The report needs the database's lock, so the exchange runs for longer and longer until it has finished.
-	var report exchangeReport
-	for duration := time.Second; len(report.Closed) < len(amounts) || report.Credits[account] != expectedCredit; duration *= 2 {
-		require.Less(t, duration, commandTimeout, "%+v", report)
-		command := n.newCommand(n.exchangeExecutable, "-network", n.NetworkPath(), "-database", database)
-		command.Stdin = strings.NewReader(requests.String())
-		command.Stderr = t.Output()
-		require.NoError(t, command.Start())
-		time.Sleep(duration)
-		require.NoError(t, command.Process.Kill())
-		_ = command.Wait()
-		output, err := n.newCommand(n.exchangeExecutable, "-report", "-database", database).Output()
-		require.NoError(t, err)
-		report = decodeJSON[exchangeReport](t, string(output))
-	}
-	require.Len(t, report.Closed, len(amounts))
-	for id, withdrawal := range report.Closed {
-		require.Equal(t, "paid", withdrawal.Outcome, id)
-	}
 }

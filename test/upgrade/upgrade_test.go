@@ -184,8 +184,5 @@ func (n *oldNetwork) requireOutcome(name string, exitCode int, state string) {
 // a withdrawal.
 func (n *oldNetwork) requireExchangeResumes() {
 	n.runCommand("send " + n.getAddress("hot.key", "kestrel") + " 70 ukes --memo customer --key devnet/keys/alice.key --wait")
-	for _, database := range []string{"exchange.db", "lost.db"} {
-		n.runExchange(database, map[string]int{"paid": 1, "open": 10, "new": 100}, "ukes customer", "5070")
-		require.Equal(n.t, "111 kestrel/ukes", n.runCommand("balance "+n.getAddress("dave.key", "osprey")))
-	}
+	n.requireCustodyResumes(map[string]int{"paid": 1, "open": 10, "new": 100}, 70, "111")
 }

@@ -231,6 +231,11 @@ func (s *Service) getNextHeight(ctx context.Context, ledger *client.Ledger, star
 	return tip.Height() + 1, ledger.CheckStartHeight(tip, "start_height", startHeight)
 }
 
+// QueryIsRegistered adds the statement that sets isRegistered if address is registered.
+func QueryIsRegistered(batch *database.Batch, ledgerID string, address protocol.Address, isRegistered *bool) {
+	batch.Query(database.ScanInto(isRegistered), `SELECT TRUE FROM deposit_addresses WHERE ledger = $1 AND address = $2`, ledgerID, address[:])
+}
+
 // ImportAddress adds the statements that register address without a customer, for the blocks from startHeight on that are
 // not in credited. Those stay excluded if a later registration lowers the start height.
 func ImportAddress(batch *database.Batch, ledgerID string, address protocol.Address, startHeight uint64, credited eventlog.Ranges) error {

@@ -1,0 +1,171 @@
+package upgrade
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/internal/custody/deposits"
+	"github.com/proofrelay/proofrelay/internal/devnet"
+)
+
+const custodyToken = "0123456789abcdef0123456789abcdef"
+
+// generate_exchange2.sh describes the deposits and the withdrawals.
+func TestCustodyImportsTheExchangeOfRelease020(t *testing.T) {
+	n := unpackArchive(t, "testdata/exchange2.tar.gz")
+	n.shortenPaymentIDDelay()
+	n.runCommand("devnet up")
+
+	for _, change := range [][2]string{{`key_file = "hot.key"`, `key_file = "dave.key"`}, {`ledger = "kestrel"`, `ledger = "osprey"`}} {
+		n.writeFile("other.toml", strings.Replace(n.formatCustodyConfig(t.TempDir()+"/custody.db", "127.0.0.1:0", true), change[0], change[1], 1))
+		_, stderr := n.runWithExitCode(1, "custody --config other.toml")
+		require.Contains(t, stderr, "was signed by "+n.getAddress("hot.key", "kestrel"))
+	}
+
+	// The second database replaces a lost one.
+	var eventIDs [2][]string
+	for index, database := range []string{"first.db", "second.db"} {
+		service := n.startCustody(database, true)
+		require.Equal(t, "paid", service.waitForOutcome("GET", "saved", ""), "nobody has repeated this open withdrawal")
+		require.Equal(t, "failed", service.waitForOutcome("PUT", "invalid", n.formatWithdrawal("kestrel", 1000)))
+		service.payWithdrawals(map[string]int{"paid": 1, "saved": 10, "forgotten": 100})
+		service.registerHotWallet()
+		eventIDs[index] = service.requireCredits(map[string]int{"imported_balance": 5000, "deposit": 70})
+		service.stop()
+	}
+	require.ElementsMatch(t, eventIDs[0], eventIDs[1])
+	require.Regexp(t, "^111 kestrel/ukes", n.runCommand("balance "+n.getAddress("dave.key", "osprey")))
+	require.NotContains(t, n.runCommand("balance "+n.getAddress("dave.key", "kestrel")), "1000")
+}
+
+// requireCustodyResumes repeats withdrawals of ukes to dave, by ID and amount, with and without the old exchange.db. That has
+// credited 5000 ukes, and laterAmount was deposited afterwards.
+func (n *oldNetwork) requireCustodyResumes(amounts map[string]int, laterAmount int, expectedBalance string) {
+	for _, isImported := range []bool{true, false} {
+		service := n.startCustody(fmt.Sprintf("custody-%t.db", isImported), isImported)
+		service.callUntil(http.StatusConflict, "PUT", "/v1/withdrawals/paid", n.formatWithdrawal("osprey", 2))
+		service.payWithdrawals(amounts)
+		if isImported {
+			service.requireCredits(map[string]int{"imported_balance": 5000, "deposit": laterAmount})
+		} else {
+			service.registerHotWallet()
+			service.requireCredits(map[string]int{"imported_balance": 0, "deposit": 5000 + laterAmount})
+		}
+		service.stop()
+		require.Regexp(n.t, "^"+expectedBalance+" kestrel/ukes", n.runCommand("balance "+n.getAddress("dave.key", "osprey")))
+	}
+}
+
+func (n *oldNetwork) formatCustodyConfig(database, address string, isImported bool) string {
+	config := fmt.Sprintf(`version = 1
+network_file = %q
+key_file = "hot.key"
+token_file = %q
+database = %q
+listen_address = %q
+withdrawals.validity = "4s"
+withdrawals.earlier_payments.program = "exchange"
+`, n.NetworkPath(), n.writeFile("token", custodyToken), database, address)
+	if isImported {
+		config += "[import]\nexchange_database = \"exchange.db\"\nledger = \"kestrel\"\n"
+	}
+	return config
+}
+
+func (n *oldNetwork) formatWithdrawal(receiverLedgerID string, amount int) string {
+	return fmt.Sprintf(`{"ledger": "kestrel", "receiver": %q, "denom": "ukes", "amount": "%d"}`, n.getAddress("dave.key", receiverLedgerID), amount)
+}
+
+type custodyProcess struct {
+	*oldNetwork
+	address string
+	stop    func()
+}
+
+func (n *oldNetwork) startCustody(database string, isImported bool) *custodyProcess {
+	port, releasePort, err := devnet.ReservePorts(1)
+	require.NoError(n.t, err)
+	n.t.Cleanup(releasePort)
+	address := fmt.Sprint("127.0.0.1:", port)
+	command := n.newCommand(n.Executable, "custody", "--config", n.writeFile("custody.toml", n.formatCustodyConfig(database, address, isImported)))
+	command.Stderr = n.t.Output()
+	require.NoError(n.t, command.Start())
+	stop := func() {
+		_ = command.Process.Kill() // A second call fails.
+		_ = command.Wait()
+	}
+	n.t.Cleanup(stop)
+	return &custodyProcess{n, address, stop}
+}
+
+// callUntil repeats a request until it has expectedStatus, and returns that body.
+func (c *custodyProcess) callUntil(expectedStatus int, method, path, body string) (text string) {
+	c.t.Helper()
+	require.EventuallyWithT(c.t, func(t *assert.CollectT) {
+		request, err := http.NewRequestWithContext(c.t.Context(), method, "http://"+c.address+path, strings.NewReader(body))
+		require.NoError(t, err)
+		request.Header.Set("Authorization", "Bearer "+custodyToken)
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		contents, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		text = string(contents)
+		require.Equal(t, expectedStatus, response.StatusCode, text)
+	}, commandTimeout, pollInterval, "%s %s", method, path)
+	return text
+}
+
+func (c *custodyProcess) waitForOutcome(method, id, body string) string {
+	for {
+		withdrawal := decodeJSON[struct {
+			State string
+			Final bool
+		}](c.t, c.callUntil(http.StatusOK, method, "/v1/withdrawals/"+id+"?wait=30", body))
+		if withdrawal.Final {
+			return withdrawal.State
+		}
+	}
+}
+
+func (c *custodyProcess) payWithdrawals(amounts map[string]int) {
+	for id, amount := range amounts {
+		require.Equal(c.t, "paid", c.waitForOutcome("PUT", id, c.formatWithdrawal("osprey", amount)), id)
+	}
+}
+
+func (c *custodyProcess) registerHotWallet() {
+	c.callUntil(http.StatusOK, "POST", "/v1/addresses", fmt.Sprintf(`{"address": %q, "start_height": 1}`, c.getAddress("hot.key", "kestrel")))
+}
+
+// requireCredits waits until every block has been scanned, and compares the customer's ukes by type of event. It returns those events' IDs.
+func (c *custodyProcess) requireCredits(expected map[string]int) (ids []string) {
+	for isComplete := false; !isComplete; time.Sleep(pollInterval) {
+		status := decodeJSON[deposits.Status](c.t, c.callUntil(http.StatusOK, "GET", "/v1/deposits/status", "")).Ledgers["kestrel"]
+		isComplete = status.LatestHeight > 0 && status.CompleteHeight == status.LatestHeight
+	}
+	page := decodeJSON[struct {
+		Events []struct {
+			ID, Type string
+			Data     struct{ Denom, Memo, Amount string }
+		}
+	}](c.t, c.callUntil(http.StatusOK, "GET", "/v1/events", ""))
+	credits := map[string]int{"imported_balance": 0, "deposit": 0}
+	for _, event := range page.Events {
+		if event.Data.Denom == "ukes" && event.Data.Memo == "customer" {
+			amount, err := strconv.Atoi(event.Data.Amount)
+			require.NoError(c.t, err)
+			credits[event.Type], ids = credits[event.Type]+amount, append(ids, event.ID)
+		}
+	}
+	require.Equal(c.t, expected, credits)
+	return ids
+}
