@@ -1,5 +1,7 @@
 # The exchange's database accepted another ledger
 
+**Superseded** by [the custody service](custody-deposits.md), which replaced the example exchange in Go and its tests.
+
 **Found by.** An independent tester (a model).
 
 **Symptom.** One start without `-ledger osprey` moved the cursors to Kestrel's tip, and the deposits below that height were never credited.

@@ -1,5 +1,7 @@
 # A power loss locked the exchange out of PostgreSQL
 
+**Superseded** by [the custody service](custody-deposits.md), which replaced the example exchange in Go and its tests.
+
 **Found by.** An independent tester (a model).
 
 **Symptom.** The old session kept its lock until the server's TCP keepalive, two hours later.

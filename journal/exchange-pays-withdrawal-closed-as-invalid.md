@@ -1,5 +1,7 @@
 # A withdrawal that was closed as invalid was paid later
 
+**Superseded** by [the custody service](custody-deposits.md), which replaced the example exchange in Go and its tests.
+
 **Found by.** An independent tester (a model).
 
 **Symptom.** A request between the two listings of a denom was closed, and replaced under a new ID. After a lost database both were paid.

@@ -1,5 +1,7 @@
 # One large block stopped the exchange on PostgreSQL
 
+**Superseded** by [the custody service](custody-deposits.md), which replaced the example exchange in Go and its tests.
+
 **Found by.** An independent tester (a model).
 
 **Symptom.** With the server 2 ms away, a block of 20,000 deposits timed out after 60 s at every start.

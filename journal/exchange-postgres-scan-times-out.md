@@ -1,5 +1,7 @@
 # A large PostgreSQL table could not be migrated
 
+**Superseded** by [the custody service](custody-deposits.md), which replaced the example exchange in Go and its tests.
+
 **Found by.** A model that reviewed the code.
 
 **Symptom.** A scan that took over a minute failed, so the migration and `-report` would never finish. Migrating 300,000 closed withdrawals,

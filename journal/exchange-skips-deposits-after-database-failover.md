@@ -1,5 +1,7 @@
 # The exchange skipped deposits after a failover to an older copy
 
+**Superseded** by [the custody service](custody-deposits.md), which replaced the example exchange in Go and its tests.
+
 **Found by.** An independent tester (a model).
 
 **Symptom.** PgBouncer was pointed at a lagging replica. The running exchange never credited the deposits that the replica lacked.

@@ -1,5 +1,7 @@
 # One invalid amount stopped the example exchange
 
+**Superseded** by [the custody service](custody-deposits.md), which replaced the example exchange in Go and its tests.
+
 **Found by.** An independent tester (a model).
 
 **Symptom.** A request with the amount `"-5"`, or without an ID, ended the program at each start. Later requests were not paid.

@@ -1,5 +1,7 @@
 # A new exchange database credits nothing while a validator is silent
 
+**Superseded** by [the custody service](custody-deposits.md), which replaced the example exchange in Go and its tests.
+
 **Found by** an independent tester (a model).
 
 **Symptom.** On a network with a retention of 20 s and one paused validator, nothing was credited in 200 s. The default retention

@@ -1,5 +1,7 @@
 # A new exchange database waited for a stopped validator
 
+**Superseded** by [the custody service](custody-deposits.md), which replaced the example exchange in Go and its tests.
+
 **Found by** an independent tester (a model).
 
 **Symptom.** On a pruned network with one validator down, it credited nothing. If the outage outlasted the retention, it missed

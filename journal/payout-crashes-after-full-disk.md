@@ -9,4 +9,4 @@
 **Fix.** `store.OpenFile` already created its file atomically. `boltfile.OpenReadOnly` now also refuses a truncated store or journal, and a journal
 without a commit counts as empty.
 
-**Test.** `TestInterruptedCreationLeavesNoDamagedDatabase`, `TestTruncatedFileIsRefused`, `TestJournalWithAnInterruptedFirstWriteCausesNoCrash`.
+**Test.** `TestInterruptedCreationLeavesNoDamagedFile`, `TestTruncatedFileIsRefused`, `TestJournalWithAnInterruptedFirstWriteCausesNoCrash`.

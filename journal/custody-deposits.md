@@ -1,0 +1,37 @@
+# Deposits, events and sweeps of the custody service
+
+**Problem.** The example exchange followed one address in one process, and stopped when its database failed over. A service needs a million addresses
+that arrive while it runs, several active replicas, and a feed that a backend can follow through any restore.
+
+## The event cursor
+
+| Option | Result |
+|---|---|
+| A database sequence | Rejected. Commits become visible out of order, so a reader passes a position that appears later. A promoted replica also reuses positions. |
+| An epoch that the service raises after a restore | Rejected. A service that starts on an old backup cannot tell that it is old. |
+| The time of the append | Rejected. It rests on clocks, and a wrong one skips events. |
+| A random token per append, and a restart from the beginning on a mismatch | Correct, but a failover that loses one commit repeats the whole log. |
+| That token, and in the cursor the tokens of earlier events at growing distances | Chosen. The server keeps nothing per reader, and the cursor stays below 20 entries for a billion events. |
+
+A lock on one row orders the appends. It is held for one round trip, in which the server waits for no decision of the client.
+
+## Addresses and scans
+
+An in-memory set per replica was rejected, because each replica would have to learn of the others' registrations before it may pass a block. Each block's receivers are
+looked up in the database instead. One compare-and-swap for both scans and registrations was rejected too, because a bulk registration would starve the scans. A registration
+therefore inserts a request, and a scan removes only the requests that it has read before its lookup.
+
+Following the tip, rescanning, catching up and the ranges that release 0.3.0 left unread are one mechanism: a set of pending heights.
+
+A restore can lose a registration and no event. The cursor then shows nothing, so the status has the number of addresses, and the guide has backends compare it.
+
+## Sweeps
+
+"The sender is a registered address" does not identify a sweep, because a restored database may have the hot wallet and lack the sender. The memo has a MAC instead. Payment IDs were not
+used: they double the fee and stay in the ledger forever, and a repeated sweep is harmless. A repeated sweep to the cold address is not, so that one has an account sequence.
+A first draft signed one sweep per denom with consecutive numbers. The second could then follow another replica's sweep of the same denom, so each pass signs one.
+
+## The import
+
+It is a section of the configuration and no command, so that the loss of the new database repeats it. Otherwise a backend would register the hot wallet again, and get the imported sums as deposits.
+The old program compared IDs exactly, and the service equates spellings. Refusing such a database would leave its operator without any program that pays, so the later ID becomes an event.
