@@ -1,9 +1,12 @@
 package archive_test
 
 import (
+	"flag"
 	"io/fs"
+	"math/rand/v2"
 	"net/http/httptest"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -91,16 +94,7 @@ func BenchmarkProveTransfer(b *testing.B) {
 		require.NoError(b, err)
 		bodies, err := store.ReadEventBodies(3, []int{40, 41})
 		require.NoError(b, err)
-		included, err := protocol.DecodeEvent(protocol.EventTransactionsIncluded, bodies[0])
-		require.NoError(b, err)
-		event, err := protocol.DecodeEvent(protocol.EventBatchSent, bodies[1])
-		require.NoError(b, err)
-		sent := event.(*protocol.BatchSent)
-		packets, err := sent.Batch.BuildPacketTree(sent.Packets)
-		require.NoError(b, err)
-		packets.ProveLeaf(7)
-		protocol.BuildEntryTree(included).ProveLeaf(7)
-		protocol.NewMerkleTree(head.EntriesHashes).BuildPath(40)
+		buildEntryPaths(b, head.EntriesHashes, bodies[0], bodies[1])
 	}
 }
 
@@ -135,4 +129,59 @@ func BenchmarkProveBlock(b *testing.B) {
 			b.ReportMetric(float64(len(path.Encode())), "B-path")
 		})
 	}
+}
+
+// buildEntryPaths builds the Merkle paths of one transfer from the bodies of its TransactionsIncluded and BatchSent.
+func buildEntryPaths(b *testing.B, entriesHashes []protocol.Hash, includedBody, sentBody []byte) {
+	included, err := protocol.DecodeEvent(protocol.EventTransactionsIncluded, includedBody)
+	require.NoError(b, err)
+	event, err := protocol.DecodeEvent(protocol.EventBatchSent, sentBody)
+	require.NoError(b, err)
+	sent := event.(*protocol.BatchSent)
+	packets, err := sent.Batch.BuildPacketTree(sent.Packets)
+	require.NoError(b, err)
+	packets.ProveLeaf(7)
+	protocol.BuildEntryTree(included).ProveLeaf(7)
+	protocol.NewMerkleTree(entriesHashes).BuildPath(0)
+}
+
+var (
+	archivedTransfers = flag.Int("transfers", 1_000_000, "transfers in BenchmarkProveOldTransfer, at 170 B of disk each")
+	archivedBlocks    = flag.Int("blocks", 1000, "blocks that hold those transfers")
+)
+
+// BenchmarkProveOldTransfer reads, over HTTP and with a new reader each time, what the anchored proof of a random transfer
+// needs: three blocks with all bodies, for its inclusion, credit and acknowledgement, and each successor with its path.
+func BenchmarkProveOldTransfer(b *testing.B) {
+	chain := archivetest.NewChain(archivetest.Options{ActivationHeight: 1, TransfersPerBlock: *archivedTransfers / *archivedBlocks})
+	store, err := archivestore.Open(vfs.Default, b.TempDir(), chain.Identity)
+	require.NoError(b, err)
+	require.NoError(b, store.SetFirstHeight(1))
+	for range *archivedBlocks {
+		require.NoError(b, store.Append(chain.AppendBlock()))
+	}
+	server := httptest.NewServer(store)
+	defer server.Close()
+	var durations []time.Duration
+	pathSize := 0
+	for b.Loop() {
+		startedAt := time.Now()
+		reader := history{Chain: chain}.newReader(archive.NewHTTPSource(server.URL, server.Client()))
+		for step, firstHeight := 0, 1+rand.Uint64N(uint64(*archivedBlocks-20)); step < 3; step++ {
+			height := firstHeight + uint64(6*step)
+			block, err := reader.ReadBlock(b.Context(), chain.Anchor, height, protocol.ListEventKinds())
+			require.NoError(b, err)
+			buildEntryPaths(b, block.EntriesHashes, block.Events[0].Body, block.Events[1].Body)
+			successor, err := reader.ReadBlock(b.Context(), chain.Anchor, height+1, nil)
+			require.NoError(b, err)
+			path, err := reader.ProveBlock(b.Context(), chain.Anchor, protocol.BlockLeaf{Height: height + 1, BlockHash: successor.Header.Hash()})
+			require.NoError(b, err)
+			pathSize = max(pathSize, len(path.Encode()))
+		}
+		durations = append(durations, time.Since(startedAt))
+	}
+	slices.Sort(durations)
+	b.ReportMetric(durations[len(durations)/2].Seconds()*1000, "p50-ms")
+	b.ReportMetric(durations[len(durations)*99/100].Seconds()*1000, "p99-ms")
+	b.ReportMetric(float64(pathSize), "max-path-B")
 }

@@ -75,11 +75,13 @@ func BenchmarkHistory(b *testing.B) {
 	b.ReportMetric(float64(transferCount)/time.Since(rebuildStart).Seconds(), "indexed-transfers/s")
 
 	var lookups, pages []time.Duration
+	maxProofSize := 0
 	for range 2000 {
 		transferIndex := rand.Uint64N(transferCount)
 		start := time.Now()
 		found := copied.findTransfer(b, transferIndex)
 		lookups = append(lookups, time.Since(start))
+		maxProofSize = max(maxProofSize, len(found.GetStatus().GetProof()))
 		packet := verifyTransferProof(b, network.file, found.GetStatus().GetProof()).Packet
 		require.Equal(b, transferIndex, packet.Sequence)
 
@@ -98,6 +100,7 @@ func BenchmarkHistory(b *testing.B) {
 		b.ReportMetric(durations[len(durations)/2].Seconds()*1000, query+"-p50-ms")
 		b.ReportMetric(durations[len(durations)*99/100].Seconds()*1000, query+"-p99-ms")
 	}
+	b.ReportMetric(float64(maxProofSize), "max-proof-B")
 	archiveBytes := sumFileSizes(filepath.Join(directory, "kestrel", "archive")) + sumFileSizes(filepath.Join(directory, "osprey", "archive"))
 	b.ReportMetric(float64(archiveBytes)/float64(transferCount), "archive-B/transfer")
 	b.ReportMetric(float64(sumFileSizes(directory))/float64(transferCount), "disk-B/transfer")
