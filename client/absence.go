@@ -83,7 +83,7 @@ func (t *absenceTally) buildQuery() *proofrelayv1.GetTransactionRequest {
 }
 
 // addAttestations completes the answer to query with its endpoint's unverified attestations. A gateway forwards those
-// of several validators. It can also have a transfer proof from below its searched heights.
+// of several validators.
 func (l *Ledger) addAttestations(
 	ctx context.Context, query *proofrelayv1.GetTransactionRequest, answer *transactionAnswer,
 ) error {
@@ -101,7 +101,6 @@ func (l *Ledger) addAttestations(
 		ValidUntilHeight: validUntilHeight,
 	})
 	if !isComplete {
-		answer.transferProof = forwarded.GetStatus().GetProof()
 		answer.mayCopyGaps = slices.ContainsFunc(forwarded.GetCoverage(), (*proofrelayv1.LedgerCoverage).GetMayCopyGaps)
 	}
 	// A gateway gives `unavailable` for a transfer in flight whose current state it cannot tell.

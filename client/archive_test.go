@@ -2,17 +2,23 @@ package client_test
 
 import (
 	"context"
+	"net/http/httptest"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/client"
-	"github.com/proofrelay/proofrelay/internal/apiserver/apilimits"
+	"github.com/proofrelay/proofrelay/internal/archive"
+	"github.com/proofrelay/proofrelay/internal/archive/archivestore"
+	"github.com/proofrelay/proofrelay/internal/archive/layout"
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -158,24 +164,36 @@ func TestGatewayWhoseProofTimesOutHasNotPruned(t *testing.T) {
 
 func TestLinkingContinuesAfterTheTimeoutOfItsQuery(t *testing.T) {
 	n := startVersion3Network(t)
-	reference := n.commitTransfer(7)
-	n.Kestrel.CommitEmptyBlocks(apilimits.MaxBlocksPerPage + 10)
+	n.Kestrel.CommitEmptyBlocks(4*layout.SegmentBlocks + 10)
 	pruneHistory(n.kestrel.validators[:3], n.Kestrel.Height())
 	n.replaceValidators(4)
 	n.publishBlocks()
-	var hasWithheld atomic.Bool
+	// An attempt ends at its first request for a sealed segment that no earlier one has requested.
+	newestName := layout.Blocks.FormatSegmentName(n.Kestrel.Height(), layout.SealedSuffix) // It is still partial.
+	var requestedPaths sync.Map
+	var cancelAttempt atomic.Pointer[context.CancelFunc]
 	injectFault(n.kestrel.validators[3:], func(ctx context.Context, response proto.Message) error {
-		page, isPage := response.(*proofrelayv1.GetBlockEventsResponse)
-		if isPage && len(page.GetBlocks()) < apilimits.MaxBlocksPerPage && !hasWithheld.Swap(true) {
-			return withholdResponses(ctx, response)
+		if file, _ := response.(*archiveResponse); strings.HasSuffix(file.GetValue(), layout.SealedSuffix) && !strings.HasSuffix(file.GetValue(), newestName) {
+			if _, wasRequested := requestedPaths.LoadOrStore(file.GetValue(), true); !wasRequested {
+				(*cancelAttempt.Load())()
+				return context.Canceled
+			}
 		}
 		return nil
 	})
 
-	status, err := n.kestrel.sdk.GetInclusion(n.ctx, reference)
+	var err error
+	attemptCount := 0
+	n.kestrel.sdk.RepeatWhileLinking(func() bool {
+		ctx, cancel := context.WithCancel(n.ctx)
+		defer cancel()
+		cancelAttempt.Store(&cancel)
+		attemptCount++
+		_, err = n.kestrel.sdk.VerifyHeader(ctx, n.kestrel.sdk.Endpoints()[0], n.Kestrel.GetBlock(1).Header.Encode())
+		return err == nil
+	})
 	require.NoError(t, err)
-	require.Equal(t, client.StateSaved, status.State)
-	require.True(t, hasWithheld.Load())
+	require.Equal(t, 5, attemptCount)
 }
 
 func TestOnlyArchiveForgesNoBlockWithRetiredKeys(t *testing.T) {
@@ -190,13 +208,9 @@ func TestOnlyArchiveForgesNoBlockWithRetiredKeys(t *testing.T) {
 	_, err := n.kestrel.sdk.GetHeader(n.ctx, 1)
 	require.ErrorIs(t, err, client.ErrUnavailable, "the later headers are forged too")
 
-	injectFault(n.kestrel.validators[:1], editResponses(func(page *proofrelayv1.GetBlockEventsResponse) {
-		for _, block := range page.GetBlocks() {
-			block.Header = n.Kestrel.GetBlock(block.GetHeight()).Header.Encode()
-		}
-	}))
+	n.addMirror(n.Kestrel)
 	_, err = n.kestrel.sdk.VerifyHeader(n.ctx, n.kestrel.sdk.Endpoints()[0], fork.GetBlock(1).Header.Encode())
-	require.ErrorContains(t, err, "the finalized block has hash", "the later headers are genuine")
+	require.ErrorContains(t, err, archive.ErrWrongBlock.Error(), "the later headers are genuine")
 }
 
 func TestOnlyArchiveForgesNoParentHash(t *testing.T) {
@@ -210,15 +224,32 @@ func TestOnlyArchiveForgesNoParentHash(t *testing.T) {
 	n.publishBlocks()
 	forged := fork.GetBlock(1).Header
 	// Every commit names the finalized hash, but header 2 names the forged block as its parent.
-	injectFault(n.kestrel.validators[:1], editResponses(func(page *proofrelayv1.GetBlockEventsResponse) {
-		for _, block := range page.GetBlocks() {
-			header := *n.Kestrel.GetBlock(block.GetHeight()).Header
-			if header.Height() == 2 {
-				header.Consensus.LastBlockID = forged.Commit.BlockID
-			}
-			block.Header = header.Encode()
+	mirrored, err := archivestore.Open(vfs.NewMem(), "archive", protocol.LedgerIdentity{})
+	require.NoError(t, err)
+	for height := uint64(2); height <= n.Kestrel.Height(); height++ {
+		header := *n.Kestrel.GetBlock(height).Header
+		if height == 2 {
+			header.Consensus.LastBlockID = forged.Commit.BlockID
 		}
-	}))
-	_, err := n.kestrel.sdk.VerifyHeader(n.ctx, n.kestrel.sdk.Endpoints()[0], forged.Encode())
-	require.ErrorContains(t, err, "block 2 has hash")
+		require.NoError(t, mirrored.AppendEncoded(height, header.Encode(), n.Kestrel.GetBlock(height).Events))
+	}
+	mirror := httptest.NewServer(mirrored)
+	defer mirror.Close()
+	n.config.Ledgers[0].Archives = []string{mirror.URL}
+	n.openClient()
+	_, err = n.kestrel.sdk.VerifyHeader(n.ctx, n.kestrel.sdk.Endpoints()[0], forged.Encode())
+	require.ErrorIs(t, err, client.ErrUnavailable)
+	require.ErrorContains(t, err, "height 2")
+}
+
+func TestStatusOfAnArchivedTransferSaysThatItNeedsTheReference(t *testing.T) {
+	n := startNetwork(t)
+	reference := n.commitTransfer(7)
+	n.pruneKestrel()
+	n.addMirror(n.Kestrel)
+
+	status := n.getStatus(client.Reference{ID: reference.ID})
+	require.ErrorIs(t, status.Cause, client.ErrArchiveUnavailable)
+	require.ErrorContains(t, status.Cause, "pass the transaction's reference")
+	require.Equal(t, client.StateSaved, n.getStatus(reference).State)
 }

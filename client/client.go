@@ -14,7 +14,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/proofrelay/proofrelay/internal/archive"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/internal/endpoints/baseurl"
 	"github.com/proofrelay/proofrelay/internal/trust"
@@ -55,7 +54,6 @@ type Ledger struct {
 	tracker *trust.Tracker
 	// confirmationSlot admits one goroutine at a time to ask for new claims, so that the others can use its answers.
 	confirmationSlot chan struct{}
-	hashLinks        hashLinkCache
 	history          history
 
 	tipCache tipCache
@@ -119,7 +117,7 @@ func (c *Client) newLedger(network *Network, config LedgerConfig) *Ledger {
 		confirmationSlot: make(chan struct{}, 1),
 	}
 	ledger.getListedParameters = sync.OnceValue(ledger.config.buildParameters)
-	ledger.history.getReader = sync.OnceValue(func() *archive.Reader { return archive.NewReader(ledger.BuildArchiveOptions()) })
+	ledger.history.getReader = sync.OnceValue(ledger.newArchiveReader)
 	ledger.roster = trust.Roster{
 		ValidatorCount: len(config.Endpoints), OperatorCount: len(network.Gateways), HasSingleMember: len(config.Validators) == 1,
 	}

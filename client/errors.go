@@ -13,7 +13,6 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/proofrelay/proofrelay/client/internal/transport"
-	"github.com/proofrelay/proofrelay/internal/apiserver/apilimits"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/lightclient"
@@ -246,7 +245,7 @@ func isOutOfRange(failure error) bool { return connect.CodeOf(failure) == connec
 // hasFailedUpstream reports whether a gateway of release 0.3.0 lacks a block that it may copy later.
 func hasFailedUpstream(failure error) bool {
 	connectErr, ok := errors.AsType[*connect.Error](failure)
-	return ok && connectErr.Meta().Get(apilimits.UpstreamFailedHeader) != ""
+	return ok && connectErr.Meta().Get("Proofrelay-Upstream-Failed") != ""
 }
 
 func isUntrusted(failure error) bool { return errors.Is(failure, lightclient.ErrUntrustedValidators) }

@@ -43,3 +43,5 @@ func (l *Ledger) QueryWait(ctx context.Context, reference Reference) error {
 	_, err := w.queryQuorumStatus(ctx)
 	return err
 }
+
+func (l *Ledger) RepeatWhileLinking(query func() (isDone bool)) { l.repeatWhileLinking(query) }

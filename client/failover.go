@@ -54,7 +54,7 @@ func queryInTurn[T any](
 		return unavailable.selectError(ctx)
 	}
 	var err error
-	repeatWhileLinking(ctx, func(ctx context.Context) bool {
+	l.repeatWhileLinking(func() bool {
 		err = retryQuery(ctx, func() error { return askEndpoints(ctx) })
 		return err == nil
 	})

@@ -16,7 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
-	"google.golang.org/protobuf/types/known/emptypb"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 )
@@ -108,8 +108,8 @@ func countRequests(validators []*testValidator) (requestCount int) {
 	return requestCount
 }
 
-// archiveResponse stands for a file of a validator's archive, which a fault can delay or refuse, but not edit.
-type archiveResponse = emptypb.Empty
+// archiveResponse stands for a file of a validator's archive, which a fault can delay or refuse, but not edit. It has the URL's path.
+type archiveResponse = wrapperspb.StringValue
 
 // tamperingTransport applies each validator's fault to its successful responses.
 type tamperingTransport struct {
@@ -130,7 +130,7 @@ func (t *tamperingTransport) RoundTrip(request *http.Request) (*http.Response, e
 
 	response, err := t.RoundTripper.RoundTrip(request)
 	if err == nil && injected != nil && strings.Contains(request.URL.Path, "/archive/") {
-		if err := injected(request.Context(), new(archiveResponse)); err != nil {
+		if err := injected(request.Context(), wrapperspb.String(request.URL.Path)); err != nil {
 			return nil, errors.Join(err, response.Body.Close())
 		}
 		return response, nil

@@ -44,8 +44,16 @@ var errPageFull = errors.New("the page is full")
 type history struct {
 	getReader func() *archive.Reader
 	anchor    atomic.Pointer[provenAnchor]
+	// linkCount grows while the reader follows parent hashes.
+	linkCount atomic.Uint64
 	// failureTime is when the archives last failed to serve a page, or nil.
 	failureTime atomic.Pointer[time.Time]
+}
+
+func (l *Ledger) newArchiveReader() *archive.Reader {
+	options := l.BuildArchiveOptions()
+	options.OnSegmentLinked = func() { l.history.linkCount.Add(1) }
+	return archive.NewReader(options)
 }
 
 // provenAnchor is an anchor with the state proofs of its values.

@@ -16,7 +16,6 @@ import (
 	"github.com/proofrelay/proofrelay/internal/bootclock"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/internal/trust"
-	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -156,6 +155,10 @@ func (s inclusionSearch) searchEndpoints(ctx context.Context, id protocol.Hash, 
 		status, err := absences.buildStatus()
 		if err == nil {
 			status.setCause(s.ledger.checkPruning(ctx, window.FirstHeight, status.Cause))
+			if status.Cause != nil && !absences.isWindowKnown && absences.includedHeight == 0 {
+				status.setCause(fmt.Errorf("%w; an archive has no index, so to search one pass the transaction's reference or its signed "+
+					"file instead of its ID, or list a gateway that has copied that archive", status.Cause))
+			}
 			if status.HistoryIncomplete && errors.Is(scanErr, ErrArchiveUnavailable) {
 				status.setCause(scanErr)
 			}
@@ -172,7 +175,7 @@ func (s inclusionSearch) searchEndpoints(ctx context.Context, id protocol.Hash, 
 		return !isUnfinished
 	})
 	timing := endpoints.Timing{InitialCount: len(unfinished), Timeout: math.MaxInt64}
-	for answer := range endpoints.Ask(ctx, unfinished, timing, withLinkingTimeout(send)) {
+	for answer := range endpoints.Ask(ctx, unfinished, timing, withLinkingTimeout(s.ledger, send)) {
 		if status := proven.Load(); status != nil {
 			return new(*status), nil
 		}
@@ -187,9 +190,9 @@ func (s inclusionSearch) searchEndpoints(ctx context.Context, id protocol.Hash, 
 }
 
 // withLinkingTimeout gives each call of send requestTimeout, and repeats it while it links blocks.
-func withLinkingTimeout[T any](send request[T]) request[T] {
+func withLinkingTimeout[T any](l *Ledger, send request[T]) request[T] {
 	return func(ctx context.Context, endpoint *Endpoint) (value T, err error) {
-		repeatWhileLinking(ctx, func(ctx context.Context) bool {
+		l.repeatWhileLinking(func() bool {
 			ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 			defer cancel()
 			value, err = send(ctx, endpoint)
@@ -207,8 +210,6 @@ type transactionAnswer struct {
 	hasPrunedValidators bool
 	// mayCopyGaps is a gateway's claim that an upstream may have the blocks that it lacks.
 	mayCopyGaps bool
-	// transferProof is unverified. A gateway keeps that of a transfer in flight beyond its retention.
-	transferProof []byte
 }
 
 // newRequest returns a request that records what its answer proves in s.proven.
@@ -220,9 +221,7 @@ func (s inclusionSearch) newRequest(id protocol.Hash, query *proofrelayv1.GetTra
 		}
 		answer := transactionAnswer{endpoint: endpoint, message: response}
 		if response.GetBlock() == nil {
-			if err = s.ledger.addAttestations(ctx, query, &answer); len(answer.transferProof) > 0 {
-				err = s.recordTransferProof(ctx, endpoint, id, answer.transferProof)
-			}
+			err = s.ledger.addAttestations(ctx, query, &answer)
 			return answer, err
 		}
 		block, err := s.ledger.verifyBlock(ctx, endpoint, response.GetBlock())
@@ -234,18 +233,6 @@ func (s inclusionSearch) newRequest(id protocol.Hash, query *proofrelayv1.GetTra
 		}
 		return answer, err
 	}
-}
-
-// recordTransferProof records only the inclusion that gateway proves with encoded, and not an outcome.
-func (s inclusionSearch) recordTransferProof(ctx context.Context, gateway *Endpoint, id protocol.Hash, encoded []byte) error {
-	verified, err := s.ledger.verifyTransferProof(ctx, gateway, id, encoded)
-	if err != nil {
-		return err
-	}
-	inclusion := *verified.ProvenTransfer
-	inclusion.Outcome = lightclient.OutcomeIncluded
-	s.proven[id].Store(s.ledger.newProvenStatus(&inclusion))
-	return nil
 }
 
 // recordInclusions records each searched transaction that block lists together with its payment.

@@ -130,3 +130,29 @@ func TestSealAnchorsAPaymentFromBeforeTheAccumulator(t *testing.T) {
 	_, err = proof.Verify(current)
 	require.ErrorIs(t, err, protocol.ErrInvalidBlockProof)
 }
+
+// BenchmarkProofSize reports the file of an acknowledged transfer in a full batch, with 21 validators on each ledger, before and
+// after the source's set has retired.
+func BenchmarkProofSize(b *testing.B) {
+	n := startNetworkOfSize(b, 21)
+	transfers := make([]protocol.SignedTransaction, protocol.MaxBatchPackets)
+	for index := range transfers {
+		transfers[index] = n.signTransfer(uint64(index) + 1)
+	}
+	n.commitTogether(transfers...)
+	n.RelayUntilIdle()
+	reference := n.newReference(transfers[0])
+	signedSize := len(n.getProof(reference).Encode())
+	update := n.Kestrel.BuildGovernance(protocol.ActionUpdateValidators, n.Kestrel.DeriveValidators(21, 21), 0)
+	require.Empty(b, n.Kestrel.CommitTransactions(n.Kestrel.SignOperation(0, update)).Skipped)
+	n.Kestrel.CommitEmptyBlocks(1024)
+	n.publishBlocks()
+	n.openClient()
+	var anchored *client.Proof
+	for b.Loop() {
+		anchored = n.getProof(reference)
+	}
+	b.ReportMetric(float64(signedSize), "signed-B")
+	b.ReportMetric(float64(len(anchored.Encode())), "anchored-B")
+	b.ReportMetric(float64(len(slices.Concat(anchored.SourceChanges...))), "set-changes-B")
+}

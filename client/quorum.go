@@ -79,7 +79,7 @@ func queryQuorum[T any](
 	}
 	send = skipUnreachable(send)
 	var err error
-	repeatWhileLinking(ctx, func(ctx context.Context) bool {
+	l.repeatWhileLinking(func() bool {
 		err = retryQuery(ctx, func() error { return collectQuorum(ctx, l, action, send, visitOnce) })
 		return action == stopWaiting
 	})

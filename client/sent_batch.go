@@ -39,6 +39,7 @@ func (l *Ledger) GetSentBatch(
 	agreement := trust.Agreement[protocol.Hash]{Roster: l.roster}
 	headerAgreement := trust.Agreement[protocol.BatchHeader]{Roster: l.roster}
 	completeCopies := make(map[protocol.BatchHeader]*protocol.BatchSent)
+	var answers []endpoints.Response[*Endpoint, *protocol.BatchSent]
 	unavailable := &unavailableError{ledger: l}
 	for answer := range endpoints.Ask(ctx, l.pool.ListInOrder(nil), defaultTiming, send) {
 		if answer.Err != nil {
@@ -49,6 +50,7 @@ func (l *Ledger) GetSentBatch(
 		if hasQuorum {
 			return answer.Value, nil
 		}
+		answers = append(answers, answer)
 		// Copies from before and after a partial settlement have the same header, but different packets.
 		header := answer.Value.Batch
 		if matchesPacketsRoot(answer.Value) {
@@ -65,7 +67,36 @@ func (l *Ledger) GetSentBatch(
 		}
 		unavailable.addFailure(answer.Endpoint, err)
 	}
+	if settlement == nil && len(answers) > 1 {
+		if sent := l.reconcileCopies(ctx, id, answers); sent != nil {
+			return sent, nil
+		}
+	}
 	return nil, l.detectPruning(unavailable.selectError(ctx), sourceHeight)
+}
+
+// reconcileCopies returns the copy on which a quorum of answers agrees once each lacks every packet that is proven to be
+// settled, or nil. No endpoint can erase a packet that way, because a settlement needs a verified block.
+func (l *Ledger) reconcileCopies(
+	ctx context.Context, id protocol.BatchID, answers []endpoints.Response[*Endpoint, *protocol.BatchSent],
+) *protocol.BatchSent {
+	var settlements []*protocol.BatchSettled
+	query := &proofrelayv1.GetBatchEventsRequest{StreamId: id.StreamID, BatchIndex: id.BatchIndex}
+	// A failure only leaves settlements out.
+	_ = searchProof(ctx, l, l.newBatchEventsRequest(query, 0), func(answer batchEvents) quorumAction {
+		for _, block := range answer.blocks {
+			settlements = append(settlements, selectEvents[*protocol.BatchSettled](block)...)
+		}
+		return awaitAll
+	})
+	agreement := trust.Agreement[protocol.Hash]{Roster: l.roster}
+	for _, answer := range answers {
+		sent, err := statement.RemoveSettledPackets(answer.Value, settlements)
+		if err == nil && agreement.AddVote(answer.Endpoint.party, protocol.HashBytes(protocol.EncodeEvent(sent).Body)) {
+			return sent
+		}
+	}
+	return nil
 }
 
 // downloadSettledBatch is GetSentBatch for a statement, whose rows never rest on the word of one party.

@@ -61,3 +61,19 @@ func TestCompleteBatchCopyNeedsAQuorumOnlyForItsHeader(t *testing.T) {
 		require.Error(t, err, "no header has a quorum")
 	}
 }
+
+func TestDifferentlyCompactedCopiesAgreeOnTheUnsettledPackets(t *testing.T) {
+	n := startNetwork(t)
+	n.Osprey.UpdateDenom("kestrel/ukes", func(denom *protocol.DenomParameters) {
+		denom.FlowLimit = protocol.FlowLimit{WindowSeconds: 60, MaxInflow: protocol.NewAmount(20)}
+	})
+	complete := n.commitBatch(t)
+	n.RelayUntilIdle() // It acknowledges the first two packets, and declines the third.
+	n.publishBlocks()
+
+	sent, err := n.getBatchFromCopies(compactBatch(t, complete, 1), compactBatch(t, complete, 2))
+	require.NoError(t, err)
+	require.Equal(t, compactBatch(t, complete, 2), sent)
+	_, err = n.getBatchFromCopies(compactBatch(t, complete, 1), compactBatch(t, complete, 3))
+	require.Error(t, err, "one endpoint has erased the unsettled packet")
+}

@@ -99,7 +99,15 @@ func (l *Ledger) getNextBlockTiming() endpoints.Timing {
 // GetEarliestHeight returns the lowest height from which a quorum claims to have every block. It has no proof, and
 // archives may have earlier blocks.
 func (l *Ledger) GetEarliestHeight(ctx context.Context) (uint64, error) {
-	return l.queryEarliestHeight(ctx, awaitAll, requestHeightClaim)
+	var claims []heightClaim
+	err := queryQuorum(ctx, l, awaitAll, requestHeightClaim, func(answer heightClaim) quorumAction {
+		claims = append(claims, answer)
+		return awaitAll
+	})
+	if err != nil {
+		return 0, err
+	}
+	return l.selectEarliestHeight(claims), nil
 }
 
 // GetFirstGaplessHeight returns a height from which the history has no gap. That is 1 on a network that began with
@@ -119,18 +127,6 @@ func requestHeightClaim(ctx context.Context, endpoint *Endpoint) (heightClaim, e
 		err = errors.New("the endpoint is not ready")
 	}
 	return heightClaim{endpoint: endpoint, height: max(response.GetEarliestHeight(), 1)}, err
-}
-
-func (l *Ledger) queryEarliestHeight(ctx context.Context, action quorumAction, send request[heightClaim]) (uint64, error) {
-	var claims []heightClaim
-	err := queryQuorum(ctx, l, action, send, func(answer heightClaim) quorumAction {
-		claims = append(claims, answer)
-		return action
-	})
-	if err != nil {
-		return 0, err
-	}
-	return l.selectEarliestHeight(claims), nil
 }
 
 // heightClaim is the unproven height from which an endpoint has every block.

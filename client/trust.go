@@ -102,7 +102,7 @@ func (l *Ledger) confirmHeader(
 		err = checkProtocolVersion(header, current)
 	}
 	if err == nil && !l.tracker.HasHonestSigner(header, current, listSetChanges(ctx, endpoint)) {
-		err = l.confirmBlockHash(ctx, endpoint, header, current.Height)
+		err = l.confirmBlockHash(ctx, header)
 	}
 	if err == nil {
 		l.tracker.RecordVerifiedHeight(header.Height())

@@ -221,7 +221,7 @@ func TestOneArchiveSufficesWhileAThirdOfTheSignersIsCurrent(t *testing.T) {
 	n.replaceValidators(2)
 	n.publishBlocks()
 	// Without the later headers, only its signers can confirm the block.
-	injectFault(n.kestrel.validators[:1], withoutArchive(replaceResponses(new(proofrelayv1.GetBlockEventsResponse))))
+	injectFault(n.kestrel.validators, refuseArchive)
 	status, err := n.kestrel.sdk.GetInclusion(n.ctx, reference)
 	require.NoError(t, err)
 	require.Equal(t, client.StateSaved, status.State)

@@ -28,7 +28,7 @@ No speed was measured. The machine was shared, with a load average above 100. `T
 
 ## Not done
 
-- The search for a gap, the claims of the oldest height, the downloads of parent hashes and the `Proofrelay-Upstream-Failed` header remain for blocks before version 4 and nodes of 0.3.0.
+- The search for a gap and the claims of the oldest height remain, because an upgraded network keeps its gaps and programs call `FindGap`. So does the check of `Proofrelay-Upstream-Failed`: without it, a gateway of 0.3.0 could make a client skip a deposit. The client's own download of parent hashes is deleted, since the archive's reader does the same.
 - The credit's block of an acknowledged transfer is not searched in archives.
 - `FollowEvents` reads one page of 256 blocks at a time, so it uses at most three of the reader's eight workers.
 - A balance proof file is not anchored. Offline it needs the network file of its time; `Ledger.VerifyBalanceProof` checks one of any age online.

@@ -6,7 +6,6 @@ import (
 	"github.com/rs/cors"
 
 	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
-	"github.com/proofrelay/proofrelay/internal/apiserver/apilimits"
 )
 
 // preflightCacheSeconds is the longest time that Chromium accepts.
@@ -19,7 +18,7 @@ func NewCORSPolicy(origins []string) *cors.Cors {
 	return cors.New(cors.Options{
 		AllowedOrigins: origins,
 		AllowedHeaders: []string{"*"},
-		ExposedHeaders: []string{"Retry-After", "Grpc-Status", "Grpc-Message", "Grpc-Status-Details-Bin", apilimits.UpstreamFailedHeader},
+		ExposedHeaders: []string{"Retry-After", "Grpc-Status", "Grpc-Message", "Grpc-Status-Details-Bin"},
 		MaxAge:         preflightCacheSeconds,
 	})
 }

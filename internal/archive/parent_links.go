@@ -45,6 +45,13 @@ func (l *parentLinks) findHash(anchor *Anchor, height uint64) (hash protocol.Has
 	return hash, isKnown
 }
 
+func (l *parentLinks) hasSegmentEnd(height uint64) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	_, isKnown := l.segmentEnds[height]
+	return isKnown
+}
+
 func (l *parentLinks) addParent(header *lightclient.Header) {
 	height := header.Height() - 1
 	l.recent.Add(height, header.ParentHash())
@@ -91,8 +98,12 @@ func (r *Reader) followParentHashes(ctx context.Context, anchor *Anchor, height 
 func (r *Reader) descend(ctx context.Context, anchor *Anchor, height uint64) (protocol.Hash, error) {
 	for start := r.links.findStart(anchor, height); start > height; {
 		heights := eventlog.HeightRange{First: max(layout.GetSegmentHeights(start).First, height+1), Last: start}
+		wasLinked := r.links.hasSegmentEnd(heights.First - 1)
 		if err := r.descendSegment(ctx, anchor, heights); err != nil {
 			return protocol.Hash{}, err
+		}
+		if r.options.OnSegmentLinked != nil && !wasLinked && r.links.hasSegmentEnd(heights.First-1) {
+			r.options.OnSegmentLinked()
 		}
 		start = heights.First - 1
 	}

@@ -42,6 +42,8 @@ type ReaderOptions struct {
 	// CheckCommit verifies the votes of a header whose hash is already verified. A caller that serves the votes to
 	// others must set it. Without it, votes may be forged.
 	CheckCommit func(context.Context, *lightclient.Header) error
+	// OnSegmentLinked, if set, is called when parent hashes have first led through a segment. A later call continues there.
+	OnSegmentLinked func()
 }
 
 // Reader returns verified blocks of one ledger. It is safe for concurrent use, with any anchors of that ledger.

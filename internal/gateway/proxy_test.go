@@ -166,5 +166,5 @@ func TestPreflightAllowsTheConfiguredOrigins(t *testing.T) {
 	request.Header().Set("Origin", origin)
 	response, err := restricted.GetCoverage(t.Context(), request)
 	require.NoError(t, err)
-	require.Contains(t, response.Header().Get("Access-Control-Expose-Headers"), "Proofrelay-Upstream-Failed")
+	require.Contains(t, response.Header().Get("Access-Control-Expose-Headers"), "Retry-After")
 }

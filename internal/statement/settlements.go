@@ -70,6 +70,21 @@ func HasSettledPackets(settled *protocol.BatchSettled, sent *protocol.BatchSent)
 	return hasAll && err == nil
 }
 
+// RemoveSettledPackets returns sent with a close marker for each packet that one of settlements has.
+func RemoveSettledPackets(sent *protocol.BatchSent, settlements []*protocol.BatchSettled) (*protocol.BatchSent, error) {
+	remaining := &protocol.BatchSent{Batch: sent.Batch}
+	err := sent.Batch.ScanPackets(sent.Packets, func(index int, packet protocol.Packet, _ []byte) {
+		hasPacket := func(settled *protocol.BatchSettled) bool {
+			return settled.Batch == sent.Batch && (settled.Refunded.IsSet(index) || settled.Acknowledged.IsSet(index))
+		}
+		if slices.ContainsFunc(settlements, hasPacket) {
+			packet = protocol.NewCloseMarker(0, 0)
+		}
+		remaining.Packets = protocol.AppendPacket(remaining.Packets, &packet)
+	})
+	return remaining, err
+}
+
 // VisitChanges visits the refunds and the relayer's income. sent is the settled batch, and may be nil if s.HasPayments.
 // transactionIDs holds the concatenated ID of each packet's transfer, or is nil if those are unknown.
 func (s *Settlement) VisitChanges(sent *protocol.BatchSent, transactionIDs []byte, visit Visitor) error {
