@@ -101,6 +101,12 @@ func (c *Controller) RegisterConnection(ctx context.Context, socket net.Conn) co
 	return context.WithValue(ctx, connectionContextKey{}, added)
 }
 
+func (c *Controller) countFreeConnections() int {
+	c.connections.mutex.Lock()
+	defer c.connections.mutex.Unlock()
+	return max(c.limits.MaxConnections-len(c.connections.connections), 0)
+}
+
 // evictionSampleSize bounds the work of an eviction, which delays every other new connection. An address with
 // a large share of the connections is almost surely in the sample.
 const evictionSampleSize = 32

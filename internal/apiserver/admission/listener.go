@@ -17,6 +17,9 @@ import (
 const (
 	// MaxQueuedConnections is the number of descriptors that a shedding listener needs beyond Limits.MaxConnections.
 	MaxQueuedConnections = 512
+	// maxBorrowedConnections more may wait while Limits.MaxConnections leaves their descriptors unused. The queue then
+	// holds the arrivals of maxBurstDelay at 1,000 per second. A refused wallet would only connect elsewhere.
+	maxBorrowedConnections = 4096 - MaxQueuedConnections
 	// A connection may wait for maxBurstDelay, which is below the SDKs' timeout, during the burst of work that a block
 	// causes. In an overload, waiting only makes the served wallets late, so maxQueueDelay applies. That is once the queue
 	// has not been empty for maxBurstDuration, and for overloadMemory after any connection was shed.
@@ -125,7 +128,7 @@ func (l *sheddingListener) enqueueConnection(socket net.Conn) {
 	}
 	isShed := isCongested || !l.isAllowed(address)
 	if !isShed {
-		l.trimQueue(MaxQueuedConnections - 1)
+		l.trimQueue(l.computeQueueCapacity() - 1)
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -143,6 +146,10 @@ func (l *sheddingListener) enqueueConnection(socket net.Conn) {
 	}
 	*queue = append(*queue, queuedConnection{socket: socket, address: address, arrivalTime: now})
 	l.signalArrival()
+}
+
+func (l *sheddingListener) computeQueueCapacity() int {
+	return MaxQueuedConnections + min(l.controller.countFreeConnections(), maxBorrowedConnections)
 }
 
 func (l *sheddingListener) signalArrival() {
@@ -229,7 +236,7 @@ func (l *sheddingListener) Accept() (net.Conn, error) {
 
 // popNewest returns nil if no connection waits.
 func (l *sheddingListener) popNewest() net.Conn {
-	l.trimQueue(MaxQueuedConnections)
+	l.trimQueue(l.computeQueueCapacity())
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if len(l.refused) > 0 {

@@ -46,7 +46,11 @@ func (l fakeListener) Close() error {
 func TestSheddingListenerServesTheNewestAndClosesWhatItCannotServe(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source := fakeListener{sockets: make(chan net.Conn)}
-		listener := NewController(DefaultLimits, nil).NewSheddingListener(source, netip.Addr.IsLoopback)
+		limits := DefaultLimits
+		limits.MaxConnections = 100
+		controller := NewController(limits, nil)
+		controller.RegisterConnection(t.Context(), &fakeSocket{address: netip.MustParseAddr("127.0.0.3")})
+		listener := controller.NewSheddingListener(source, netip.Addr.IsLoopback)
 		connectFrom := func(address string) *fakeSocket {
 			socket := &fakeSocket{address: netip.MustParseAddr(address)}
 			source.sockets <- socket
@@ -60,7 +64,8 @@ func TestSheddingListenerServesTheNewestAndClosesWhatItCannotServe(t *testing.T)
 		wallet := connectFrom("127.0.0.2")
 		require.True(t, expired.isClosed.Load())
 		var flood []*fakeSocket
-		for range MaxQueuedConnections {
+		// The queue also uses the descriptors of the connections that are not open.
+		for range MaxQueuedConnections + limits.MaxConnections - 1 {
 			flood = append(flood, connectFrom("127.0.0.1"))
 		}
 		require.True(t, flood[4].isClosed.Load(), "a full queue closes the oldest connection of the flood's excess")
