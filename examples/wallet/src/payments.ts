@@ -70,6 +70,11 @@ export class Payments {
     return { intent, sender, arrivalTime, paymentCount: payments.length, similar };
   }
 
+  /** The next block of each ledger decides the arrival, so a quote is outdated within seconds. */
+  async quoteArrival({ id, ledgerId, receiver, unit }: Intent, signal: AbortSignal): Promise<Date> {
+    return (await this.#client.quotePayment({ id, ledgerId, receiver, denom: unit.name }, { signal })).arrivalTime;
+  }
+
   /** Signs and stores the payment, unless signal aborts first. The store's announcement then makes each tab call followUnfinished. */
   async confirmReview(signer: Signer, { intent, sender, paymentCount }: Review, signal: AbortSignal): Promise<void> {
     const request = { ...intent, denom: intent.unit.name };

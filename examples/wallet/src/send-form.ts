@@ -8,6 +8,8 @@ import { describeState, formatTime } from "./payment-list.ts";
 import { type Payments, REQUEST_TIMEOUT_MS, type Review } from "./payments.ts";
 import { OutdatedReviewError } from "./store.ts";
 
+const QUOTE_INTERVAL_MS = 1000;
+
 export class SendForm {
   readonly #key: EncryptedKey;
   readonly #payments: Payments;
@@ -66,6 +68,16 @@ export class SendForm {
     this.#shown = { review, controller: new AbortController() };
     this.#confirmation.reset();
     this.#dialog.showModal();
+    void this.#refreshArrival(review, this.#shown.controller.signal);
+  }
+
+  async #refreshArrival(review: Review, signal: AbortSignal): Promise<void> {
+    for (;;) {
+      await new Promise((resolve) => setTimeout(resolve, QUOTE_INTERVAL_MS));
+      const arrivalTime = await this.#payments.quoteArrival(review.intent, signal).catch(() => undefined);
+      if (signal.aborted) return;
+      if (arrivalTime) showReview({ ...review, arrivalTime });
+    }
   }
 
   async #confirmPayment(): Promise<void> {
@@ -98,7 +110,7 @@ function showReview({ intent: { ledgerId, receiver, unit, amount, fee, memo }, a
     Total: `${formatAmount(amount + fee, unit)} from ${capitalize(ledgerId)}`,
     Arrival: `In about ${seconds} ${seconds === 1 ? "second" : "seconds"}`,
   };
-  getElement("review-details", HTMLElement).replaceChildren(...Object.entries(details).flatMap(([name, value]) => [createElement("dt", "", name), createElement("dd", "", value)]));
+  updateChildren(getElement("review-details", HTMLElement), Object.entries(details).flatMap(([name, value]) => [createElement("dt", "", name), createElement("dd", "", value)]));
   getElement("repeat-warning", HTMLElement).textContent = similar
     ? `You already sent ${formatAmount(similar.amount, similar.unit)} to this address on ${formatTime(similar.confirmationTime)} (${describeState(similar).toLowerCase()}). This is a second payment.`
     : "";

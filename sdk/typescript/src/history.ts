@@ -102,6 +102,12 @@ export class History {
     await this.#verifyHash(await this.#getCoveringAnchor(header.height, signal), header, false, signal);
   }
 
+  /** Is verifyHeader for a caller with another means: it returns false for a block before the accumulator, and if a file or the anchor is unavailable. */
+  async isAccumulated(header: Header, signal?: AbortSignal): Promise<boolean> {
+    const isBefore = this.isBeforeAccumulator(header.height, signal);
+    return (await isAvailable(isBefore)) && !(await isBefore) && isAvailable(this.verifyHeader(header, signal));
+  }
+
   /** Returns the block at height, with its events of kinds. A scan passes its lastHeight, so that one request fetches many blocks. */
   async readBlock(height: bigint, kinds: number[], { lastHeight = height, signal }: { lastHeight?: bigint; signal?: AbortSignal }): Promise<ArchivedBlock> {
     const anchor = await this.#getCoveringAnchor(height, signal);
@@ -183,7 +189,7 @@ export class History {
 }
 
 /** Reports whether verification succeeded, as opposed to lacking its files. It rethrows any other error. */
-export async function isAvailable(verification: Promise<void>): Promise<boolean> {
+async function isAvailable(verification: Promise<unknown>): Promise<boolean> {
   try {
     await verification;
     return true;

@@ -17,7 +17,7 @@ import type { Answer, EndpointPool } from "./endpoints.ts";
 import { isCertainOverload, LagError, UnavailableError, UntrustedSetError } from "./errors.ts";
 import { parseFeeClass } from "./fee.ts";
 import { computeBlockHash, decodeHeader, getCommitTime, type Header, parseTrustedHeader, type TrustedHeader, verifyHeader } from "./header.ts";
-import { History, isAvailable } from "./history.ts";
+import { History } from "./history.ts";
 import { Memo } from "./memo.ts";
 import { getNextSlotTime, type LedgerCheckpoint, type LedgerConfig } from "./network.ts";
 import { type Operators, parseTip } from "./operators.ts";
@@ -140,8 +140,7 @@ export class Ledger {
     const voters = await this.verifySignatures(endpoint, header, signal);
     if (!(await this.includesHonestValidator(endpoint, voters, signal))) {
       const { height: confirmedHeight } = await this.confirmCurrentSet(signal);
-      const isPast = mayUseAnchor && header.height < confirmedHeight;
-      if (!isPast || (await this.history.isBeforeAccumulator(header.height, signal)) || !(await isAvailable(this.history.verifyHeader(header, signal)))) {
+      if (!(mayUseAnchor && header.height < confirmedHeight && (await this.history.isAccumulated(header, signal)))) {
         const blockHash = await this.#blockHashes.confirmHash(endpoint, header.height, confirmedHeight, signal);
         requireValid(blockHash === hex.encode(computeBlockHash(header)), `a retired set of ${this.id} forged block ${header.height}`);
       }
