@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as delay } from "node:timers/promises";
+import { deflateRawSync, inflateRawSync } from "node:zlib";
 import { hex } from "@scure/base";
 import { build } from "esbuild";
 import { hashBlockLeaf } from "../src/accumulator.ts";
@@ -158,18 +159,15 @@ await test("history from archives", { timeout: 600_000 }, async (context) => {
       contents.copy(contents, getEntryOffset(recent.firstHeight), otherOffset, otherOffset + 16);
       return contents;
     }),
-    "forged bodies": editRecord(({ bodies }) => void bodies.fill(7)),
-    "a hidden event": editRecord(({ head }) => {
-      const reader = new Reader(head);
-      reader.readUint(); // height
-      reader.readBytes(); // header
-      reader.readList(100, () => {
-        const entry = reader.readFixed(1 + 2 * 32);
-        if (entry[0] === EVENT.sendsExecuted) entry[0] = EVENT.blockSummary;
-        for (let fieldIndex = 0; fieldIndex < 4; fieldIndex++) reader.readUint();
-      });
+    "damaged bodies": editRecord(({ bodies }) => void bodies.fill(7)),
+    "a forged memo": editRecord((record) => {
+      const { stored, bodySize } = findSends(record);
+      const body = stored.length === bodySize ? stored : inflateRawSync(stored);
+      body[body.length - 1] ^= 1;
+      if (body !== stored) deflateRawSync(body, { level: 9 }).copy(stored);
       return undefined;
     }),
+    "a hidden event": editRecord((record) => void (findSends(record).entry[0] = EVENT.blockSummary)),
     "another ledger": createMirror(`${network.gateways[0]}/osprey/archive`),
     "another network": otherNetwork,
   };
@@ -239,6 +237,20 @@ await test("history from archives", { timeout: 600_000 }, async (context) => {
     if (ids) assert.deepEqual(ids, expected.map(({ id }) => id));
   });
 });
+
+/** Returns the parts of a record that describe and store its sends. */
+function findSends({ head, bodies }: { head: Buffer; bodies: Buffer }) {
+  const reader = new Reader(head);
+  reader.readUint(); // height
+  reader.readBytes(); // header
+  let endOffset = 0;
+  const events = reader.readList(100, () => {
+    const entry = reader.readFixed(1 + 2 * 32);
+    const [bodySize, storedSize] = Array.from({ length: 4 }, () => Number(reader.readUint()));
+    return { entry, bodySize, stored: bodies.subarray(endOffset, (endOffset += storedSize)) };
+  });
+  return events.find(({ entry }) => entry[0] === EVENT.sendsExecuted) ?? assert.fail("the block has no sends");
+}
 
 function compareIds(first: sdk.Deposit, second: sdk.Deposit): number {
   return first.id.localeCompare(second.id);
