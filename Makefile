@@ -39,7 +39,7 @@ compile-tests:
 	go list -deps -test -export -race ./... >/dev/null
 
 # Without this variable, each test that starts a devnet links a binary of its own.
-test test-browser: export PROOFRELAY_TEST_EXECUTABLE = $(CURDIR)/bin/proofrelay
+test test-browser test-typescript: export PROOFRELAY_TEST_EXECUTABLE = $(CURDIR)/bin/proofrelay
 
 test: build
 	go test -timeout 40m ./...
@@ -67,7 +67,7 @@ test-browser: build
 	go test -tags browser -run TestBrowser ./internal/explorer
 
 # Needs Node.js and Chromium.
-test-typescript: node_modules
+test-typescript: build node_modules
 	npm test
 
 # Needs promtool, which comes with Prometheus.

@@ -16,12 +16,13 @@ export async function startDevnet(context: TestContext, flags: string | { genesi
   const directory = mkdtempSync(join(tmpdir(), "proofrelay-typescript-"));
   const runProgram = async (program: string, programArguments: string[], cwd = directory) =>
     (await promisify(execFile)(program, programArguments, { cwd, env: { ...process.env, PROOFRELAY_NETWORK: "devnet/network.toml" } })).stdout.trim();
-  const binary = join(directory, "proofrelay");
+  const sharedBinary = process.env.PROOFRELAY_TEST_EXECUTABLE;
+  const binary = sharedBinary ?? join(directory, "proofrelay");
   const runCommand = (command: string) => runProgram(binary, command.split(" "));
   const readFile = (name: string) => readFileSync(join(directory, name));
   const writeFile = (name: string, contents: string) => writeFileSync(join(directory, name), contents);
 
-  await runProgram("go", ["build", "-o", binary, "./cmd/proofrelay"], REPOSITORY_ROOT);
+  if (!sharedBinary) await runProgram("go", ["build", "-o", binary, "./cmd/proofrelay"], REPOSITORY_ROOT);
   context.after(() => runCommand("devnet down").finally(() => rmSync(directory, { recursive: true })));
   if (typeof flags !== "string") {
     const starter = ["run", "./sdk/typescript/test/testdata/startdevnet", "-directory", join(directory, "devnet"), "-executable", binary];
