@@ -86,6 +86,14 @@ func (w *testWallet) buildBody(sourceID, destinationID string, amount int) strin
 	return fmt.Sprintf(`{"ledger": %q, "receiver": %q, "denom": %q, "amount": "%d"}`, sourceID, w.formatReceiver(destinationID), denom, amount)
 }
 
+// requireReceived waits, because the test's client may not know the latest block yet.
+func (w *testWallet) requireReceived(expected int) {
+	for deadline := time.Now().Add(testTimeout); w.sumReceived() < expected && time.Now().Before(deadline); {
+		time.Sleep(testPollInterval)
+	}
+	require.Equal(w.t, expected, w.sumReceived())
+}
+
 // sumReceived returns the total of all denoms that the receiver has on both ledgers.
 func (w *testWallet) sumReceived() (total int) {
 	for _, ledger := range w.network.Client.Ledgers() {
@@ -116,9 +124,8 @@ type testReplica struct {
 	url string
 	// stop ends the replica. The service does nothing at its end, so that equals a crash.
 	stop func()
-	// logPath is set by startProcess, and cpuTime when that process has stopped.
+	// logPath is set by startProcess.
 	logPath string
-	cpuTime time.Duration
 }
 
 // startReplica runs the service in this process.
@@ -167,7 +174,6 @@ func (w *testWallet) startProcess(location, settings string) *testReplica {
 	r.stop = sync.OnceFunc(func() {
 		assert.NoError(w.t, command.Process.Kill())
 		_ = command.Wait() // It reports the signal.
-		r.cpuTime = command.ProcessState.UserTime() + command.ProcessState.SystemTime()
 	})
 	w.t.Cleanup(func() {
 		r.stop()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"os"
@@ -22,13 +23,19 @@ import (
 	"github.com/proofrelay/proofrelay/internal/custody/custodytest"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/internal/devnet/devnettest"
+	"github.com/proofrelay/proofrelay/internal/genesis"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
 const dailyLimitSettings = "limits = [{ledger = 'kestrel', denom = 'uusd', per_day = '100'}]"
 
 func TestService(t *testing.T) {
-	network := devnettest.Start(t, func(options *devnet.Options) { options.GatewayCount = 1 })
+	network := devnettest.Start(t, func(options *devnet.Options) {
+		options.GatewayCount = 1
+		options.Ledgers[1].FlowLimits = []genesis.FlowLimit{
+			{Denom: "kestrel/uwbtc", WindowSeconds: 3600, MaxOutflow: protocol.NewAmount(1), MaxInflow: protocol.NewAmount(100)},
+		}
+	})
 	// A daily total starts again at midnight.
 	if untilMidnight := time.Until(time.Now().Truncate(24 * time.Hour).Add(24 * time.Hour)); untilMidnight < testTimeout {
 		time.Sleep(untilMidnight + 5*time.Second)
@@ -52,6 +59,8 @@ func TestService(t *testing.T) {
 	runOnWallet("an ID pays once through PgBouncer", func(t *testing.T, w *testWallet) {
 		testPaysOnce(t, w, custodytest.StartPostgres(t).StartConnectionPool())
 	})
+	runOnWallet("a refund is final", testReportsRefund)
+	runOnWallet("kills and losses at random times repeat nothing", testSurvivesRandomKills)
 	runOnWallet("a bad request changes nothing", testRefusesBadRequests)
 	runOnWallet("every route matches the OpenAPI document", testMatchesDescription)
 	runOnWallet("a lost database changes no answer", testSurvivesLostDatabase)
@@ -83,7 +92,7 @@ func testPaysOnce(t *testing.T, w *testWallet, location string) {
 	require.Equal(t, "conflict", r.awaitOutcome(http.MethodPut, "SEND", strings.Replace(bodies["send"], "{", `{"memo": "send",`, 1)))
 	require.Equal(t, "too_late", r.awaitOutcome(http.MethodDelete, "send", ""))
 	require.ElementsMatch(t, []string{"withdrawal/send/paid", "withdrawal/transfer/paid", "withdrawal/a/ü 1/paid"}, r.awaitEvents(3))
-	require.Equal(t, 111, w.sumReceived())
+	w.requireReceived(111)
 }
 
 func testWaitsOrCancels(t *testing.T, w *testWallet, location string) {
@@ -102,7 +111,7 @@ func testWaitsOrCancels(t *testing.T, w *testWallet, location string) {
 	w.addFunds(w.network.Kestrel, "uusd", 1_000_000)
 	r.awaitField("second", "state", "paid")
 	require.NotContains(t, r.getObject("/v1/withdrawals/second"), "waiting_reason")
-	require.Equal(t, 150_001, w.sumReceived())
+	w.requireReceived(150_001)
 }
 
 func testResumesAfterRestart(t *testing.T, w *testWallet, location string) {
@@ -112,12 +121,47 @@ func testResumesAfterRestart(t *testing.T, w *testWallet, location string) {
 	r.stop()
 	w.addFunds(w.network.Kestrel, "uusd", 1_000_000)
 	require.ElementsMatch(t, []string{"withdrawal/unfunded/paid", "withdrawal/funded/paid"}, w.startReplica(location, "").awaitEvents(2))
-	require.Equal(t, 150_001, w.sumReceived())
+	w.requireReceived(150_001)
 
 	config, err := LoadConfig(w.writeConfig(location, ""))
 	require.NoError(t, err)
 	err = Run(t.Context(), Options{Config: config, Signer: protocol.GeneratePrivateKey().Signer(), Logger: slog.New(slog.DiscardHandler)})
 	require.ErrorContains(t, err, "the database belongs to public key "+w.key.PublicKey().String())
+}
+
+func testReportsRefund(t *testing.T, w *testWallet) {
+	w.addFunds(w.network.Kestrel, "uwbtc", 10_000)
+	r := w.startReplica("custody.db", "timeout = '5s'")
+	body := strings.Replace(w.buildBody("kestrel", "osprey", 60), "uusd", "uwbtc", 1)
+	// This payment leaves too little of the inflow limit.
+	w.payDirectly(w.key, w.network.Kestrel, client.PaymentRequest{ID: "0", Receiver: w.formatReceiver("osprey"), Denom: "uwbtc", Amount: protocol.NewAmount(60)})
+	require.Equal(t, "refunded", r.awaitOutcome(http.MethodPut, "1", body))
+	require.Equal(t, []string{"withdrawal/1/refunded"}, r.awaitEvents(1))
+	r.stop()
+	r = w.startReplica("new.db", "ledgers = ['kestrel']")
+	require.Equal(t, "refunded", r.awaitOutcome(http.MethodPut, "1", body))
+	w.requireReceived(60)
+}
+
+func testSurvivesRandomKills(t *testing.T, w *testWallet) {
+	const roundCount, countPerRound = 6, 10
+	var r *testReplica
+	var expected []string
+	for round := range roundCount {
+		if r != nil {
+			time.Sleep(rand.N(500 * time.Millisecond))
+			r.stop()
+		}
+		r, expected = w.startProcess(fmt.Sprint(round/2, ".db"), "ledgers = ['kestrel']"), nil
+		var requests sync.WaitGroup
+		for index := range (round + 1) * countPerRound {
+			expected = append(expected, fmt.Sprintf("withdrawal/%d/paid", index))
+			requests.Go(func() { r.startWithdrawal(fmt.Sprint(index), w.buildBody("kestrel", "osprey", 1)) })
+		}
+		requests.Wait()
+	}
+	require.ElementsMatch(t, expected, r.awaitEvents(len(expected)))
+	w.requireReceived(len(expected))
 }
 
 func testRefusesBadRequests(t *testing.T, w *testWallet) {
@@ -172,7 +216,7 @@ func testRefusesBadRequests(t *testing.T, w *testWallet) {
 	require.Empty(t, r.getObject("/v1/withdrawals")["withdrawals"])
 	require.Equal(t, "not_found", r.awaitOutcome(http.MethodGet, "1", ""))
 	require.Equal(t, "paid", r.awaitOutcome(http.MethodPut, "1", "\uFEFF"+edit(`"ledger": "kestrel",`, "")))
-	require.Equal(t, 10, w.sumReceived())
+	w.requireReceived(10)
 }
 
 func testMatchesDescription(t *testing.T, w *testWallet) {
@@ -254,7 +298,7 @@ func testSurvivesLostDatabase(t *testing.T, w *testWallet) {
 	require.Equal(t, "daily_limit_exceeded", r.awaitOutcome(http.MethodPut, "new", w.buildBody("kestrel", "kestrel", 41)))
 	require.Equal(t, "paid", r.awaitOutcome(http.MethodPut, "new", w.buildBody("kestrel", "kestrel", 40)))
 	require.ElementsMatch(t, []string{"withdrawal/paid/paid", "withdrawal/cancelled/cancelled", "withdrawal/new/paid"}, r.awaitEvents(3))
-	require.Equal(t, 100, w.sumReceived())
+	w.requireReceived(100)
 }
 
 // testWaitsForForgottenTransaction holds back a signed transaction, as a slow pool does, until the service runs on an empty database.
@@ -297,7 +341,7 @@ func testRecognizesOtherPrograms(t *testing.T, w *testWallet) {
 	r.startWithdrawal("raced", w.buildBody("kestrel", "kestrel", 150_000))
 	w.payDirectly(w.key, w.network.Kestrel, client.PaymentRequest{ID: "raced", Receiver: w.formatReceiver("kestrel"), Denom: "uusd", Amount: protocol.NewAmount(1)})
 	r.awaitField("raced", "state", "conflict")
-	require.Equal(t, 3, w.sumReceived())
+	w.requireReceived(3)
 }
 
 func testSharesLimits(t *testing.T, w *testWallet) {
@@ -325,7 +369,7 @@ func testSharesLimits(t *testing.T, w *testWallet) {
 	for _, r := range replicas {
 		require.Equal(t, "daily_limit_exceeded", r.awaitOutcome(http.MethodPut, "excess", w.buildBody("kestrel", "osprey", 1)))
 	}
-	require.Equal(t, 100, w.sumReceived())
+	w.requireReceived(100)
 }
 
 // startAll starts count transfers of 1, alternately from each ledger, and returns the IDs of their events.
@@ -356,7 +400,7 @@ func testTakesOverKilledReplica(t *testing.T, w *testWallet) {
 	require.Equal(t, "cancelled", survivor.awaitOutcome(http.MethodDelete, "cancelled", ""))
 	w.addFunds(w.network.Kestrel, "uusd", 1_000_000)
 	require.ElementsMatch(t, expected, survivor.awaitEvents(len(expected)))
-	require.Equal(t, 150_100, w.sumReceived())
+	w.requireReceived(150_100)
 	log, err := os.ReadFile(killed.logPath)
 	require.NoError(t, err)
 	require.NotContains(t, string(log), testToken)
@@ -387,5 +431,5 @@ func testSurvivesLossyFailover(t *testing.T, w *testWallet) {
 	replicas[1].startWithdrawal("forgotten", w.buildBody("kestrel", "osprey", 60))
 	expected = append(append(expected, startAll(w, "lost", 40, replicas[1])...), "withdrawal/unfunded/paid", "withdrawal/forgotten/paid")
 	require.ElementsMatch(t, expected, replicas[0].awaitEvents(len(expected)))
-	require.Equal(t, 150_140, w.sumReceived())
+	w.requireReceived(150_140)
 }

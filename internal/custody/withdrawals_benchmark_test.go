@@ -39,37 +39,49 @@ const (
 // BenchmarkWithdrawals sends transfers at a fixed rate through two replicas that share PostgreSQL and a daily limit, on ledgers with
 // the default block intervals. Latency runs from the time at which a PUT is due until the backend has read the event "paid".
 func BenchmarkWithdrawals(b *testing.B) {
-	for _, fault := range []string{"none", "kill", "failover"} {
-		for _, route := range [][2]string{{"kestrel", "osprey"}, {"osprey", "kestrel"}} {
-			b.Run(fmt.Sprintf("fault=%s/from=%s", fault, route[0]), func(b *testing.B) {
-				for b.Loop() {
-					measureWithdrawals(b, fault, route)
-				}
-			})
-		}
-	}
-}
-
-func measureWithdrawals(b *testing.B, fault string, route [2]string) {
 	network := devnettest.Start(b, func(options *devnet.Options) {
 		for index, defaults := range devnet.NewOptions("").Ledgers {
 			options.Ledgers[index].BlockInterval = defaults.BlockInterval
 		}
 		options.GatewayCount = 1
 	})
-	w := newTestWallet(b, network, 1_000_000_000)
-	primary := custodytest.StartPostgres(b)
-	standby := primary.StartStandby()
-	location := primary.GetFailoverURL(standby)
-	const settings = "limits = [{ledger = 'kestrel', denom = 'uusd', per_day = '1000000000'}, {ledger = 'osprey', denom = 'uosp', per_day = '1000000000'}]"
-	replicas := []*testReplica{w.startProcess(location, settings), w.startProcess(location, settings)}
-	for _, r := range replicas {
+	s := &benchmarkSetup{wallet: newTestWallet(b, network, 1_000_000_000), primary: custodytest.StartPostgres(b)}
+	s.standby = s.primary.StartStandby()
+	s.location = s.primary.GetFailoverURL(s.standby)
+	s.replicas = []*testReplica{s.startReplica(), s.startReplica()}
+	for _, fault := range []string{"none", "kill", "failover"} {
+		for _, route := range [][2]string{{"kestrel", "osprey"}, {"osprey", "kestrel"}} {
+			b.Run(fmt.Sprintf("fault=%s/from=%s", fault, route[0]), func(b *testing.B) {
+				for b.Loop() {
+					s.measureWithdrawals(b, fault, route)
+				}
+			})
+		}
+	}
+}
+
+type benchmarkSetup struct {
+	wallet           *testWallet
+	primary, standby *custodytest.Postgres
+	location         string
+	replicas         []*testReplica
+	// paidCount and cursor are the results of the earlier measurements.
+	paidCount int
+	cursor    string
+}
+
+func (s *benchmarkSetup) startReplica() *testReplica {
+	return s.wallet.startProcess(s.location,
+		"limits = [{ledger = 'kestrel', denom = 'uusd', per_day = '1000000000'}, {ledger = 'osprey', denom = 'uosp', per_day = '1000000000'}]")
+}
+
+func (s *benchmarkSetup) measureWithdrawals(b *testing.B, fault string, route [2]string) {
+	for _, r := range s.replicas {
 		require.Eventually(b, func() bool { return r.getObject("/v1/status")["ready"] == true }, testTimeout, testPollInterval)
 	}
-
 	count := int(withdrawalDuration.Seconds() * float64(*withdrawalRate))
 	backend := &benchmarkBackend{
-		b: b, replicas: replicas, body: w.buildBody(route[0], route[1], 1), start: time.Now(),
+		benchmarkSetup: s, b: b, firstID: s.paidCount, body: s.wallet.buildBody(route[0], route[1], 1), start: time.Now(),
 		client:    &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 1024, MaxConnsPerHost: 1024}},
 		latencies: make([]time.Duration, count), acceptLatencies: make([]time.Duration, count),
 	}
@@ -80,23 +92,21 @@ func measureWithdrawals(b *testing.B, fault string, route [2]string) {
 	group.Go(func() { backend.readEvents(ctx) })
 	switch time.Sleep(*withdrawalDuration * 2 / 5); fault {
 	case "kill":
-		replicas[0].stop()
+		s.replicas[0].stop()
+		defer func() { s.replicas[0] = s.startReplica() }()
 	case "failover":
-		standby.StopReplication()
+		s.standby.StopReplication()
 		time.Sleep(replicationLag)
-		primary.Kill()
+		s.primary.Kill()
 		time.Sleep(detectionDelay)
-		standby.Promote()
+		s.standby.Promote()
+		s.primary, s.standby = s.standby, s.primary
+		defer s.standby.Follow(s.primary)
 	}
 	group.Wait()
-	require.NoError(b, ctx.Err(), "%d of %d withdrawals were reported as paid", backend.paidCount, count)
-	require.Equal(b, count, w.sumReceived(), "each withdrawal pays 1")
+	require.NoError(b, ctx.Err(), "%d of %d withdrawals were reported as paid", s.paidCount-backend.firstID, count)
+	s.wallet.requireReceived(s.paidCount) // Each withdrawal pays 1.
 
-	var cpuTime time.Duration
-	for _, r := range replicas {
-		r.stop()
-		cpuTime += r.cpuTime
-	}
 	slices.Sort(backend.latencies)
 	slices.Sort(backend.acceptLatencies)
 	for unit, value := range map[string]time.Duration{
@@ -105,21 +115,20 @@ func measureWithdrawals(b *testing.B, fault string, route [2]string) {
 	} {
 		b.ReportMetric(value.Seconds(), unit)
 	}
-	b.ReportMetric(float64(cpuTime.Microseconds())/float64(count), "replica-cpu-us/withdrawal")
 }
 
 // benchmarkBackend repeats a failed request at the other replica. It never repeats an accepted one.
 type benchmarkBackend struct {
-	b        *testing.B
-	replicas []*testReplica
-	client   *http.Client
-	body     string
-	start    time.Time
+	b *testing.B
+	*benchmarkSetup
+	firstID int
+	client  *http.Client
+	body    string
+	start   time.Time
 	// avoidedUntil has, for each replica, a time since start.
 	avoidedUntil [2]atomic.Int64
 
 	latencies, acceptLatencies []time.Duration
-	paidCount                  int
 }
 
 func (k *benchmarkBackend) getDelay(index int) time.Duration {
@@ -155,7 +164,7 @@ func (k *benchmarkBackend) sendWithdrawals(ctx context.Context) {
 	for index := range k.latencies {
 		time.Sleep(-k.getDelay(index))
 		requests.Go(func() {
-			k.sendRequest(ctx, index%2, http.MethodPut, fmt.Sprint("/v1/withdrawals/", index), k.body)
+			k.sendRequest(ctx, index%2, http.MethodPut, fmt.Sprint("/v1/withdrawals/", k.firstID+index), k.body)
 			k.acceptLatencies[index] = k.getDelay(index)
 		})
 	}
@@ -163,20 +172,21 @@ func (k *benchmarkBackend) sendWithdrawals(ctx context.Context) {
 }
 
 func (k *benchmarkBackend) readEvents(ctx context.Context) {
-	for cursor := ""; k.paidCount < len(k.latencies); {
+	for k.paidCount < k.firstID+len(k.latencies) {
 		var page struct {
 			Events []struct{ Data struct{ ID, State string } }
 			Cursor string
 		}
-		if json.Unmarshal(k.sendRequest(ctx, 1, http.MethodGet, "/v1/events?wait=1&limit=10000&cursor="+cursor, ""), &page) != nil {
+		if json.Unmarshal(k.sendRequest(ctx, 1, http.MethodGet, "/v1/events?wait=1&limit=10000&cursor="+k.cursor, ""), &page) != nil {
 			return
 		}
 		for _, event := range page.Events {
-			if index, err := strconv.Atoi(event.Data.ID); err == nil && event.Data.State == "paid" && k.latencies[index] == 0 {
+			id, _ := strconv.Atoi(event.Data.ID)
+			if index := id - k.firstID; index >= 0 && event.Data.State == "paid" && k.latencies[index] == 0 {
 				k.latencies[index] = k.getDelay(index)
 				k.paidCount++
 			}
 		}
-		cursor = page.Cursor
+		k.cursor = page.Cursor
 	}
 }

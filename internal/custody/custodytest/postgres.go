@@ -61,10 +61,16 @@ func StartPostgres(t testing.TB) *Postgres {
 // StartStandby runs an asynchronous streaming replica of p.
 func (p *Postgres) StartStandby() *Postgres {
 	standby := newPostgres(p.t)
-	standby.runProgram("pg_basebackup", "--host", p.directory, "--username=custody", "--pgdata=data", "--write-recovery-conf",
-		"--checkpoint=fast", "--no-sync")
-	standby.startServer()
+	standby.Follow(p)
 	return standby
+}
+
+// Follow replaces the data of a server that does not run by a copy of primary, and starts it as a standby.
+func (p *Postgres) Follow(primary *Postgres) {
+	require.NoError(p.t, os.RemoveAll(filepath.Join(p.directory, "data")))
+	p.runProgram("pg_basebackup", "--host", primary.directory, "--username=custody", "--pgdata=data", "--checkpoint=fast", "--no-sync",
+		"--write-recovery-conf")
+	p.startServer()
 }
 
 // StartConnectionPool returns the URL of a PgBouncer that assigns each transaction to any session of p.

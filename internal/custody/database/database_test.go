@@ -1,6 +1,7 @@
 package database_test
 
 import (
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -44,6 +45,31 @@ func TestBothDatabasesBehaveAlike(t *testing.T) {
 		require.Equal(t, 1, count, "a failed batch changes nothing")
 		require.Equal(t, []byte{0, 1}, data)
 	})
+}
+
+func TestFrozenClientLosesItsLocks(t *testing.T) {
+	server := custodytest.StartPostgres(t)
+	server.RunSQL(`CREATE TABLE counters (value BIGINT); INSERT INTO counters VALUES (0)`)
+	frozen, other := custodytest.OpenDatabase(t, server.URL), custodytest.OpenDatabase(t, server.URL)
+	isFrozen, isResumed := make(chan struct{}), make(chan struct{})
+	freeze := sync.OnceFunc(func() {
+		close(isFrozen)
+		<-isResumed
+	})
+	var batch database.Batch
+	batch.Exec(`UPDATE counters SET value = value + 1`)
+	batch.Query(func(database.Row) error {
+		freeze()
+		return nil
+	}, `SELECT repeat('x', 1000) FROM generate_series(1, 100000)`)
+	var write errgroup.Group
+	write.Go(func() error { return frozen.Write(t.Context(), &batch) })
+	<-isFrozen
+	err := other.Exec(t.Context(), `UPDATE counters SET value = value + 10`)
+	close(isResumed)
+	require.NoError(t, err)
+	require.ErrorIs(t, write.Wait(), database.ErrUnavailable)
+	require.Equal(t, "10\n", server.RunSQL(`SELECT value FROM counters`))
 }
 
 func TestPostgresURLVerifiesRemoteServersAndRefusesPasswords(t *testing.T) {

@@ -10,11 +10,14 @@ import (
 	"os"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/proofrelay/proofrelay/internal/poll"
 )
 
 const (
@@ -22,20 +25,28 @@ const (
 	// server that has stopped without closing its connections.
 	postgresTimeout        = 10 * time.Second
 	postgresConnectTimeout = 2 * time.Second
-	postgresConnections    = 16
+	// stallCheckInterval is how often a write that is still running looks for a stalled session.
+	stallCheckInterval  = 1500 * time.Millisecond
+	postgresConnections = 16
 
 	constraintErrorClass = "23"
 )
 
-// postgresSettings make the server release the locks of a client whose host fails in the middle of a batch.
-const postgresSettings = `SELECT set_config('tcp_keepalives_idle', '2', false), set_config('tcp_keepalives_interval', '1', false),
-	set_config('tcp_keepalives_count', '2', false), set_config('tcp_user_timeout', '4s', false),
-	set_config('idle_in_transaction_session_timeout', '4s', false)`
+// endStalledSessions ends each session of a custody replica that holds a lock which another needs, and has waited a second for
+// its client. A client that freezes or loses its host in the middle of a batch causes that, and the server has no timeout for it.
+const endStalledSessions = `SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+	WHERE datname = current_database() AND usename = current_user AND application_name = current_setting('application_name')
+		AND wait_event IN ('ClientRead', 'ClientWrite') AND state_change < clock_timestamp() - interval '1 second'
+		AND pid IN (SELECT unnest(pg_blocking_pids(pid)) FROM pg_stat_activity WHERE wait_event_type = 'Lock')`
 
 // passwordPattern matches a password before the host of a URL, even one with unescaped delimiters, and in a parameter.
 var passwordPattern = regexp.MustCompile(`(?is)://[^/?@]*:.*@|password\s*=`)
 
-type postgresDriver struct{ pool *pgxpool.Pool }
+type postgresDriver struct {
+	pool *pgxpool.Pool
+	// isChecking is set while endStalledSessions runs.
+	isChecking atomic.Bool
+}
 
 // ParsePostgresURL refuses a password. The result verifies the certificate and the name of a remote server, unless the URL or
 // $PGSSLMODE selects an sslmode. PostgreSQL's own default, "prefer", accepts any certificate, and also none. Of several
@@ -63,6 +74,7 @@ func ParsePostgresURL(text string) (*pgxpool.Config, error) {
 		}
 	}
 	setDefault("target_session_attrs", "read-write")
+	setDefault("application_name", "proofrelay-custody")
 	setDefault("pool_max_conns", fmt.Sprint(postgresConnections))
 	config, err := pgxpool.ParseConfig(base + "?" + rawQuery)
 	if err != nil {
@@ -91,15 +103,11 @@ func openPostgres(ctx context.Context, location string) (driver, error) {
 	}
 	config.ConnConfig.RuntimeParams["client_encoding"] = "UTF8"
 	config.ConnConfig.ConnectTimeout = cmp.Or(config.ConnConfig.ConnectTimeout, postgresConnectTimeout)
-	config.AfterConnect = func(ctx context.Context, connection *pgx.Conn) error {
-		_, err := connection.Exec(ctx, postgresSettings)
-		return err
-	}
 	pool, err := pgxpool.NewWithConfig(ctx, config)
 	if err != nil {
 		return nil, err
 	}
-	return &postgresDriver{pool}, nil
+	return &postgresDriver{pool: pool}, nil
 }
 
 func (d *postgresDriver) close() error {
@@ -124,6 +132,7 @@ func (d *postgresDriver) runBatch(parent context.Context, statements []statement
 	var batch pgx.Batch
 	if isWrite {
 		batch.Queue("BEGIN ISOLATION LEVEL READ COMMITTED")
+		defer time.AfterFunc(stallCheckInterval, func() { d.checkStalls(ctx) }).Stop()
 	} else {
 		batch.Queue("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")
 	}
@@ -156,4 +165,20 @@ func (d *postgresDriver) runBatch(parent context.Context, statements []statement
 		return fmt.Errorf("the server sent nothing for %s", postgresTimeout)
 	}
 	return err
+}
+
+// checkStalls runs endStalledSessions until ctx ends. It has its own connection, because all of the pool's may be blocked.
+func (d *postgresDriver) checkStalls(ctx context.Context) {
+	_ = poll.RepeatStep(ctx, stallCheckInterval, func() (bool, error) { // The batch reports any failure of the server.
+		if d.isChecking.Swap(true) {
+			return false, nil
+		}
+		defer d.isChecking.Store(false)
+		connection, err := pgx.ConnectConfig(ctx, d.pool.Config().ConnConfig)
+		if err == nil {
+			_, _ = connection.Exec(ctx, endStalledSessions)
+			_ = connection.Close(ctx)
+		}
+		return false, nil
+	})
 }

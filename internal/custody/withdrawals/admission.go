@@ -19,7 +19,7 @@ import (
 
 // Admission stores the IDs that the database lacks. It consults the ledgers before it applies any limit, so a withdrawal
 // that is already paid is never refused. It holds no lock between its read and its write. Instead the write violates a
-// constraint if another replica has meanwhile inserted one of the IDs or changed one of the accepted totals, and admission
+// constraint if another admission has meanwhile inserted one of the IDs or used up a daily limit, and admission
 // then reads and decides again.
 
 const (
@@ -128,8 +128,6 @@ func (s *Service) checkNewContent(ctx context.Context, content Content) error {
 
 // storeCandidates gives each candidate its row or its refusal, unless it fails.
 func (s *Service) storeCandidates(ctx context.Context, current *session, candidates []*candidate) error {
-	s.admissionMutex.Lock()
-	defer s.admissionMutex.Unlock()
 	for {
 		err := s.tryCandidates(ctx, current, candidates)
 		if !errors.Is(err, database.ErrConstraint) {
@@ -160,7 +158,7 @@ func (s *Service) tryCandidates(ctx context.Context, current *session, candidate
 			continue
 		}
 		if c.err = c.refusal; c.err == nil && c.use == nil {
-			c.err = s.reserveDailyAmount(totals, *baselines, c.row.Content)
+			c.err = totals.reserveAmount(*baselines, c.row.Content)
 		}
 		if c.err == nil {
 			c.output, stored[c.key], inserted = c.row, c.row, append(inserted, c)
@@ -176,7 +174,7 @@ func (s *Service) tryCandidates(ctx context.Context, current *session, candidate
 	}
 	slices.SortFunc(rows, func(left, right *Withdrawal) int { return strings.Compare(BuildKey(left.ID), BuildKey(right.ID)) })
 	return current.write(func(batch *database.Batch) {
-		totals.writeChanges(batch)
+		totals.writeAdditions(batch, *baselines)
 		batch.QueryList(nil, insertRows, listValues(rows))
 	}, func() {
 		for _, c := range inserted {

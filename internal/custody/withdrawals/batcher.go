@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	// batchInterval is the least time between the starts of two batches.
-	batchInterval        = 30 * time.Millisecond
+	// These are the least times between the starts of two batches that query the ledgers, and of two that only read rows.
+	ledgerBatchInterval = 30 * time.Millisecond
+	readBatchInterval   = 5 * time.Millisecond
+
 	maxBatchSize         = 4096
 	maxConcurrentBatches = 4
 )
@@ -30,12 +32,13 @@ type call[Input, Output any] struct {
 
 // batcher groups concurrent requests, so that they share their ledger queries and their commit.
 type batcher[Input, Output any] struct {
+	interval time.Duration
 	queue    chan *call[Input, Output]
 	runBatch func(context.Context, []*call[Input, Output])
 }
 
-func newBatcher[Input, Output any](runBatch func(context.Context, []*call[Input, Output])) *batcher[Input, Output] {
-	return &batcher[Input, Output]{queue: make(chan *call[Input, Output], maxBatchSize), runBatch: runBatch}
+func newBatcher[Input, Output any](interval time.Duration, runBatch func(context.Context, []*call[Input, Output])) *batcher[Input, Output] {
+	return &batcher[Input, Output]{interval: interval, queue: make(chan *call[Input, Output], maxBatchSize), runBatch: runBatch}
 }
 
 func (b *batcher[Input, Output]) submitCall(ctx context.Context, input Input) (output Output, _ error) {
@@ -76,6 +79,6 @@ func (b *batcher[Input, Output]) run(ctx context.Context) error {
 			}
 			return nil
 		})
-		_ = poll.Sleep(ctx, batchInterval) // The next select notices the end of ctx.
+		_ = poll.Sleep(ctx, b.interval) // The next select notices the end of ctx.
 	}
 }

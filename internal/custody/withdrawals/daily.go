@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"math"
 	"math/big"
 	"slices"
 	"time"
@@ -24,12 +25,18 @@ import (
 //
 // Computing the sum takes too long for each request. A replica computes it periodically, as a baseline, together with the
 // value that a counter of all accepted amounts had in the same snapshot. The baseline plus the counter's growth is an upper
-// bound of the sum at any later time. Admissions of all replicas raise that counter by compare-and-set.
+// bound of the sum at any later time. Admissions of all replicas raise that counter, by a statement that fails if the bound would
+// exceed the limit. They therefore conflict only near the limit.
+//
+// SQL has no 256-bit arithmetic in both databases. A counter therefore counts in units of 2^shift, rounded up, where shift is the
+// lowest that gives the limit at most counterLimitBits bits. The next baseline removes the rounding error.
 
 const (
 	baselineInterval = 5 * time.Second
 	// daySlotMargin covers blocks that are finalized in a later slot than that of their proposal.
 	daySlotMargin = 4
+	// counterLimitBits lets a counter grow by the whole limit each day for 89 years.
+	counterLimitBits = 48
 )
 
 // amounts has unbounded totals. A missing key is zero.
@@ -49,44 +56,63 @@ func convertAmount(amount protocol.Amount) *big.Int {
 	return converted
 }
 
-// acceptedTotals is a read of the counters, and the changes to them.
-type acceptedTotals struct{ stored, added amounts[token] }
+func computeShift(limit *protocol.Amount) uint {
+	return uint(max(0, convertAmount(*limit).BitLen()-counterLimitBits))
+}
+
+// acceptedTotals is a read of the counters in base units, and the additions to them.
+type acceptedTotals struct {
+	policy        *policy
+	stored, added amounts[token]
+}
 
 // readAcceptedTotals returns counters that are valid once batch has run.
 func (s *Service) readAcceptedTotals(batch *database.Batch) acceptedTotals {
-	totals := acceptedTotals{make(amounts[token]), make(amounts[token])}
+	totals := acceptedTotals{s.policy, make(amounts[token]), make(amounts[token])}
 	if len(s.policy.dailyLedgers) > 0 {
 		batch.Query(func(row database.Row) error {
 			var key token
-			var text string
-			err := row.Scan(&key.ledger, &key.denom, &text)
-			totals.stored[key] = new(big.Int)
-			return cmp.Or(err, totals.stored[key].UnmarshalText([]byte(text)))
-		}, `SELECT ledger, denom, total FROM accepted_totals`)
+			var shift, total int64
+			err := row.Scan(&key.ledger, &key.denom, &shift, &total)
+			if limit := s.policy.limits[key].PerDay; limit != nil && uint(shift) == computeShift(limit) {
+				totals.stored[key] = new(big.Int).Lsh(big.NewInt(total), uint(shift))
+			}
+			return err
+		}, `SELECT ledger, denom, shift, total FROM accepted_totals`)
 	}
 	return totals
 }
 
-// writeChanges adds statements that violate a constraint if a counter has changed since its read.
-func (t acceptedTotals) writeChanges(batch *database.Batch) {
+// writeAdditions adds statements that violate a constraint if a limit would be exceeded. With nil baselines they ignore the limits.
+func (t acceptedTotals) writeAdditions(batch *database.Batch, baselines amounts[token]) {
 	for _, key := range slices.SortedFunc(maps.Keys(t.added), func(left, right token) int {
 		return cmp.Or(cmp.Compare(left.ledger, right.ledger), cmp.Compare(left.denom, right.denom))
 	}) {
-		previous := t.stored.getTotal(key)
-		batch.Exec(`INSERT INTO accepted_totals VALUES ($1, $2, $3)
-			ON CONFLICT (ledger, denom) DO UPDATE SET total = CASE WHEN accepted_totals.total = $4 THEN excluded.total END`,
-			key.ledger, key.denom, new(big.Int).Add(previous, t.added[key]).String(), previous.String())
+		limit := t.policy.limits[key].PerDay
+		shift := computeShift(limit)
+		addition := new(big.Int).Neg(t.added[key])
+		addition.Rsh(addition, shift).Neg(addition) // Rsh rounds down, so this rounds up.
+		if addition.BitLen() > counterLimitBits {   // Only an imported withdrawal can exceed the limit.
+			addition.SetInt64(1 << counterLimitBits)
+		}
+		maxPrevious := big.NewInt(math.MaxInt64)
+		if baselines != nil {
+			maxPrevious.Sub(convertAmount(*limit), baselines.getTotal(key)).Sub(maxPrevious, t.added[key]).Rsh(maxPrevious, shift)
+		}
+		batch.Exec(`INSERT INTO accepted_totals VALUES ($1, $2, $3, $4) ON CONFLICT (ledger, denom, shift)
+			DO UPDATE SET total = CASE WHEN accepted_totals.total <= $5 THEN accepted_totals.total + excluded.total END`,
+			key.ledger, key.denom, int64(shift), addition.Int64(), maxPrevious.Int64())
 	}
 }
 
-// reserveDailyAmount adds content to totals, unless that exceeds its daily limit. baselines has the sum minus the counter.
-func (s *Service) reserveDailyAmount(totals acceptedTotals, baselines amounts[token], content Content) error {
-	limit, key := s.policy.getDailyLimit(content), content.getToken()
+// reserveAmount adds content to t, unless that exceeds its daily limit. baselines has the sum minus the counter.
+func (t acceptedTotals) reserveAmount(baselines amounts[token], content Content) error {
+	limit, key := t.policy.getDailyLimit(content), content.getToken()
 	if limit == nil {
 		return nil
 	}
 	remainder := convertAmount(*limit)
-	for _, used := range []amounts[token]{baselines, totals.stored, totals.added} {
+	for _, used := range []amounts[token]{baselines, t.stored, t.added} {
 		remainder.Sub(remainder, used.getTotal(key))
 	}
 	amount := convertAmount(content.Amount)
@@ -97,7 +123,7 @@ func (s *Service) reserveDailyAmount(totals acceptedTotals, baselines amounts[to
 		return refusef("daily_limit_exceeded", "amount %s exceeds the %s %s that remain of the limit of %s per day",
 			content.Amount, remainder, content.Denom, limit)
 	}
-	totals.added.addAmount(key, amount)
+	t.added.addAmount(key, amount)
 	return nil
 }
 

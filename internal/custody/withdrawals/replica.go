@@ -28,12 +28,13 @@ import (
 //   - This replica was settled before, and every other one in the table has written during the session, and so has restored
 //     its rows.
 //
-// A replica that has not written for takeoverDelay loses its rows to another. That needs no lock and no certainty: if it is
+// A replica that has not written during takeoverHeartbeatCount heartbeats of another loses its rows to that one. This needs no lock and no certainty: if it is
 // alive, both pay the same content under the same payment ID.
 
 const (
 	heartbeatInterval = 250 * time.Millisecond
-	takeoverDelay     = 3 * time.Second
+	// takeoverHeartbeatCount counts heartbeats and not time, so that a pause of all replicas causes no takeover.
+	takeoverHeartbeatCount = 12
 )
 
 type session struct {
@@ -57,7 +58,8 @@ type peer struct {
 	sequence   int64
 	isSettled  bool
 	hasWritten bool
-	changeTime time.Time
+	// idleCount is the number of heartbeats since sequence changed.
+	idleCount int
 }
 
 // CheckReady returns nil if the replica accepts new withdrawals, and otherwise why it does not.
@@ -187,7 +189,7 @@ func (s *Service) restoreRows(ctx context.Context) error {
 			write.Exec(requestCancel, item.key)
 		}
 	}
-	totals.writeChanges(&write)
+	totals.writeAdditions(&write, nil)
 	write.QueryList(nil, insertRows, listValues(lost))
 	// The new sequence number exceeds that of any write whose result is unknown.
 	s.sequence += 2
@@ -232,7 +234,7 @@ func (n *session) sendHeartbeat() error {
 	return n.write(func(batch *database.Batch) {
 		const takeOver = `UPDATE withdrawals SET owner = $1 WHERE owner = $2 RETURNING ` + withdrawalColumns
 		for id, p := range n.peers {
-			if time.Since(p.changeTime) < takeoverDelay {
+			if p.idleCount < takeoverHeartbeatCount {
 				continue
 			}
 			// An unsettled replica leaves the row, which tells the others that its transactions may lack theirs.
@@ -248,7 +250,7 @@ func (n *session) sendHeartbeat() error {
 		}, `SELECT key FROM withdrawals WHERE is_cancel_requested AND owner IS NOT NULL AND owner = $1`, s.replicaID)
 		batch.Query(func(row database.Row) error {
 			var id string
-			p := &peer{changeTime: time.Now()}
+			p := new(peer)
 			err := row.Scan(&id, &p.sequence, &p.isSettled)
 			observed[id] = p
 			return err
@@ -273,7 +275,7 @@ func (n *session) recordPeers(observed map[string]*peer) {
 	haveAllWritten, hasSettledPeer := true, false
 	for id, p := range observed {
 		if previous := n.peers[id]; previous != nil && previous.sequence == p.sequence {
-			p.changeTime, p.hasWritten = previous.changeTime, previous.hasWritten
+			p.idleCount, p.hasWritten = previous.idleCount+1, previous.hasWritten
 		} else {
 			p.hasWritten = previous != nil
 		}

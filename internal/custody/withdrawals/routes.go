@@ -166,7 +166,7 @@ func (s *Service) deleteWithdrawal(r *http.Request) (int, any, error) {
 	}
 	row, err := s.loadOrAdmit(r.Context(), request{id: id})
 	if err == nil && row.State == StatePending && !row.IsCancelRequested {
-		row = new(*row) // Admission shares it among the requests of one ID.
+		row = new(*row) // The requests of one ID share it.
 		row.IsCancelRequested, err = true, s.DB.Exec(r.Context(), requestCancel, BuildKey(id))
 	}
 	if err != nil {

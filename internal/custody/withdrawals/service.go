@@ -58,10 +58,8 @@ type Service struct {
 	// payers has one entry per ledger, also for one that accepts no new withdrawals.
 	payers map[string]*payer
 
-	admissions *batcher[request, *Withdrawal]
-	lookups    *batcher[string, *Withdrawal]
-	// admissionMutex keeps this replica's admissions from invalidating each other's reads.
-	admissionMutex sync.Mutex
+	admissions     *batcher[request, *Withdrawal]
+	lookups, reads *batcher[string, *Withdrawal]
 
 	// replicaID is new for each process.
 	replicaID string
@@ -95,8 +93,9 @@ func New(options Options) (*Service, error) {
 	}
 	s.tracker = newTracker()
 	s.metrics = newMetrics(s)
-	s.admissions = newBatcher(s.admitRequests)
-	s.lookups = newBatcher(s.lookUpUnknownIDs)
+	s.admissions = newBatcher(ledgerBatchInterval, s.admitRequests)
+	s.lookups = newBatcher(ledgerBatchInterval, s.lookUpUnknownIDs)
+	s.reads = newBatcher(readBatchInterval, s.readRows)
 	for _, ledger := range options.Client.Ledgers() {
 		s.payers[ledger.ID()] = newPayer(s, ledger)
 	}
@@ -108,6 +107,7 @@ func (s *Service) AddLoops(addLoop func(name string, run func(context.Context) e
 	addLoop("withdrawal_session", s.runSession)
 	addLoop("withdrawal_admissions", s.admissions.run)
 	addLoop("withdrawal_lookups", s.lookups.run)
+	addLoop("withdrawal_reads", s.reads.run)
 	addLoop("withdrawal_progress", s.storeProgress)
 	for id, p := range s.payers {
 		addLoop("withdrawal_checks_"+id, p.checkHeld)

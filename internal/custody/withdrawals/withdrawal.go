@@ -26,7 +26,7 @@ var Schemas = []database.Schema{payoutstore.Schema, {Name: "withdrawals", Migrat
 	`CREATE INDEX open_withdrawals ON withdrawals (owner) WHERE owner IS NOT NULL`,
 	`CREATE INDEX open_cancellations ON withdrawals (owner) WHERE is_cancel_requested AND owner IS NOT NULL`,
 	`CREATE TABLE replicas (id TEXT PRIMARY KEY, sequence BIGINT NOT NULL, is_settled BOOLEAN NOT NULL)`,
-	`CREATE TABLE accepted_totals (ledger TEXT, denom TEXT, total TEXT NOT NULL, PRIMARY KEY (ledger, denom))`,
+	`CREATE TABLE accepted_totals (ledger TEXT, denom TEXT, shift BIGINT, total BIGINT NOT NULL, PRIMARY KEY (ledger, denom, shift))`,
 	`CREATE TABLE saved_heights (ledger TEXT PRIMARY KEY, height BIGINT NOT NULL)`,
 	`CREATE TABLE daily_spending (ledger TEXT PRIMARY KEY, checkpoint TEXT NOT NULL)`,
 }}}}
@@ -165,11 +165,20 @@ func (s *Service) loadRows(ctx context.Context, batch *database.Batch, keys []an
 	return byKey, err
 }
 
-// loadRow returns nil if the database lacks id.
+// loadRow returns nil if the database lacks id. Concurrent callers share the result, and must not modify it.
 func (s *Service) loadRow(ctx context.Context, id string) (*Withdrawal, error) {
-	key := BuildKey(id)
-	rows, err := s.loadRows(ctx, new(database.Batch), []any{key})
-	return rows[key], err
+	return s.reads.submitCall(ctx, BuildKey(id))
+}
+
+func (s *Service) readRows(ctx context.Context, calls []*call[string, *Withdrawal]) {
+	keys := make([]any, len(calls))
+	for index, c := range calls {
+		keys[index] = c.input
+	}
+	rows, err := s.loadRows(ctx, new(database.Batch), keys)
+	for _, c := range calls {
+		c.output, c.err = rows[c.input], err
+	}
 }
 
 // Import adds the statements that store withdrawals of another program, except those whose key is known. A final one gets
