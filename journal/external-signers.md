@@ -23,4 +23,16 @@ A round continues its lookups while the signer is unavailable.
 | `payout` of 100,000 transfers with a key file; 12 cores including the devnet, blocks of 2 s | 20.2, 21.9 and 20.0 s |
 | The same through SoftHSM, alternating with those runs | 26.0, 28.0 and 26.0 s, or at least 3,570 credits/s |
 
+The custody service also got 3,000 withdrawals/s for 36 s per run, through one replica, with blocks of 2 s and 12 s. The latency is from the `PUT` to the state `paid`, of every 500th withdrawal,
+polled every 250 ms. Other jobs kept the load average at 80 to 190 during these runs, so they show that the rate is carried, and not the latency of an idle machine.
+
+| Key | p50 | p99 |
+|---|---|---|
+| Key file | 9.6 s | 14.3 s |
+| SoftHSM | 11.2 s | 17.1 s |
+| SoftHSM, with the signer killed halfway | 11.2 s and 16.1 s | 15.6 s and 26.9 s |
+
+After the run without a kill and the second with one, the receiver had exactly the sum of their 216,000 withdrawals. One more run was discarded: it began during the replica's
+wait after a restart, got status 503, and did not end within the script's 80 s.
+
 No hardware module was measured.
