@@ -66,7 +66,7 @@ func TestBrowserFindsAWaitingTransferBehindOtherTraffic(t *testing.T) {
 		n.executeOperations(n.newTransferToSelf("uusd", 1))
 	}
 	n.waitForBacklog(batchCount + 1)
-	tab.openPage(n.url+"/#q="+n.receiver)
+	tab.openPage(n.url + "/#q=" + n.receiver)
 	tab.waitForText("td .memo, td .badge", "^waiting saved$")
 }
 
@@ -75,7 +75,7 @@ func TestBrowserUpdatesTheHistoryAfterAClickAndBack(t *testing.T) {
 	tab := openTab(t)
 	n := startWithoutRelayers(t)
 	n.executeOperations(n.newTransfer("earlier"))
-	tab.openPage(n.url+"/#q="+n.sender)
+	tab.openPage(n.url + "/#q=" + n.sender)
 	tab.waitForText("td .memo", "^earlier$")
 	require.NoError(t, chromedp.Do(tab.ctx, chromedp.Click(chromedp.CSS("td[data-title=ID] a"))))
 	tab.waitForText(".timeline", "^Saved")

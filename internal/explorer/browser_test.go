@@ -142,7 +142,7 @@ func TestBrowserKeepsFocusSelectionAndScrollOnABusyAddress(t *testing.T) {
 	}
 	sendPayments("invoice 7", 1)
 	sendPayments("earlier", 59)
-	tab.openPage(n.url+"/#q="+n.sender)
+	tab.openPage(n.url + "/#q=" + n.sender)
 	tab.waitForText(".balances", "999,999,909,998,200 uusd")
 	tab.waitForText("td .memo", "^(earlier ?){50}$")
 	tab.waitForValue(`(() => {
@@ -229,7 +229,7 @@ func TestBrowserShowsPrunedHistory(t *testing.T) {
 	n.startProcesses(devnet.RoleExplorer)
 	waitForDocument(n, "/api/overview", func(t *assert.CollectT, report overviewResponse) { assert.NotEmpty(t, report.Backing) })
 
-	tab.openPage(n.url+"/#q="+id)
+	tab.openPage(n.url + "/#q=" + id)
 	tab.waitForText(".detail", `does not prove that it failed; no archive that this server reaches has the blocks of kestrel below height \d+`)
 	tab.submitQuery(n.sender)
 	tab.waitForText(".coverage", "Earlier blocks of kestrel are not copied yet")
