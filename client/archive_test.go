@@ -172,7 +172,7 @@ func TestLinkingContinuesAfterTheTimeoutOfItsQuery(t *testing.T) {
 	newestName := layout.Blocks.FormatSegmentName(n.Kestrel.Height(), layout.SealedSuffix) // It is still partial.
 	var requestedPaths sync.Map
 	var cancelAttempt atomic.Pointer[context.CancelFunc]
-	injectFault(n.kestrel.validators[3:], func(ctx context.Context, response proto.Message) error {
+	injectFault(n.kestrel.validators[3:], func(_ context.Context, response proto.Message) error {
 		if file, _ := response.(*archiveResponse); strings.HasSuffix(file.GetValue(), layout.SealedSuffix) && !strings.HasSuffix(file.GetValue(), newestName) {
 			if _, wasRequested := requestedPaths.LoadOrStore(file.GetValue(), true); !wasRequested {
 				(*cancelAttempt.Load())()

@@ -154,11 +154,7 @@ func (s inclusionSearch) searchEndpoints(ctx context.Context, id protocol.Hash, 
 	buildStatus := func() (*Status, error) {
 		status, err := absences.buildStatus()
 		if err == nil {
-			status.setCause(s.ledger.checkPruning(ctx, window.FirstHeight, status.Cause))
-			if status.Cause != nil && !absences.isWindowKnown && absences.includedHeight == 0 {
-				status.setCause(fmt.Errorf("%w; an archive has no index, so to search one pass the transaction's reference or its signed "+
-					"file instead of its ID, or list a gateway that has copied that archive", status.Cause))
-			}
+			status.setCause(absences.addSearchHint(s.ledger.checkPruning(ctx, window.FirstHeight, status.Cause)))
 			if status.HistoryIncomplete && errors.Is(scanErr, ErrArchiveUnavailable) {
 				status.setCause(scanErr)
 			}
@@ -187,6 +183,15 @@ func (s inclusionSearch) searchEndpoints(ctx context.Context, id protocol.Hash, 
 		return status, err
 	}
 	return buildStatus()
+}
+
+// addSearchHint adds to cause, which may be nil, what a search of the archives needs if the transaction's heights are unknown.
+func (t *absenceTally) addSearchHint(cause error) error {
+	if cause == nil || t.isWindowKnown || t.includedHeight != 0 {
+		return cause
+	}
+	return fmt.Errorf("%w; an archive has no index, so to search one pass the transaction's reference or its signed file "+
+		"instead of its ID, or list a gateway that has copied that archive", cause)
 }
 
 // withLinkingTimeout gives each call of send requestTimeout, and repeats it while it links blocks.

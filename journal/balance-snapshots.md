@@ -19,7 +19,7 @@ to the closing balance, in one pass. That let it use a state that the validator 
 The index is flat, and a reader downloads all of it. A tree of pages would need fewer bytes and more requests, and either is negligible beside a month of blocks.
 The first period has no snapshot, because the first month contains the second period's, and a new network would otherwise write one while it starts.
 
-docs/performance.md has the measurements. **Not done:** no scrub reads snapshots, a validator does not copy those that it missed, the TypeScript client does not read them, and
+docs/performance.md has the measurements. **Not done:** a validator does not copy the snapshots that it missed, the TypeScript client does not read them, and
 months before the upgrade to 0.4.0 have none.
 
 **REST.** A page's balances are a request parameter, because they can take a scan of millions of rows, and an exchange polls the newest page every second.

@@ -16,3 +16,7 @@ row and exited with code 4, instead of the retained rows and code 10.
 
 **Remaining.** For lost blocks of version 4, the same statement now fails with or without a restart, because no client concludes from silence that such a block is gone.
 Release 0.3.0 documented the retained rows and code 10, so an independent reader (a model) kept this listed as a withdrawn promise: `lost-blocks-stop-default-statement`.
+
+**Examined again, and not built.** The old result could come back in two ways. Starting after the newest block that nobody serves now would turn an outage of the only archive into a
+shorter statement, and `OmitsPrunedBlocks` tells programs that the gap is permanent. Trusting a validator's word that it deleted the blocks by `allow_history_loss` says nothing about a mirror
+that is down. No evidence separates a lost block of version 4 from an unreachable one, so only the user's `--from` may skip it.

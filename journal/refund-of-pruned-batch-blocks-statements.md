@@ -16,6 +16,7 @@ A batch that was never delivered has no such event, and an empty statement could
 | The settlement, and the relay message in its block | They hold only the packets' root. The ledger read the packets from its state, and then deleted them. |
 | Balances before and after the refund | Validators prove only their latest state. That and the later blocks give the balance after the refund, but the one before needs the pruned blocks. |
 | A zero balance after the refund | It excludes only accounts that were empty then. |
+| [Balance snapshots](balance-snapshots.md) on both sides of the refund | They would show that an account had no hidden row, but none exists from before release 0.4.0. |
 | Senders in the settlement event | That changes a protocol rule, and cannot help with a refund that is already finalized. |
 
 **From version 4** the block's `settlements_paid` event has the account and amount of each credit, so the gateway and the SDK

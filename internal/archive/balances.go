@@ -103,6 +103,12 @@ func (r *Reader) CopyBalances(ctx context.Context, header *lightclient.Header, s
 	})
 }
 
+// VerifyBalances reads the whole snapshot of header, which is verified, from subject.
+func VerifyBalances(ctx context.Context, subject Source, header *lightclient.Header) error {
+	_, err := copyBalances(ctx, &timedSource{source: subject, timeout: longTimeout}, header, io.Discard)
+	return err
+}
+
 // checkBalances verifies the snapshots of subject at heights, as far as report covers them.
 func (r *Reader) checkBalances(ctx context.Context, subject Source, anchor *Anchor, heights []uint64, report *CheckReport) error {
 	for _, height := range heights {
@@ -111,7 +117,7 @@ func (r *Reader) checkBalances(ctx context.Context, subject Source, anchor *Anch
 		}
 		block, err := r.ReadBlock(ctx, anchor, height, nil)
 		if err == nil {
-			_, err = copyBalances(ctx, &timedSource{source: subject, timeout: longTimeout}, block.Header, io.Discard)
+			err = VerifyBalances(ctx, subject, block.Header)
 		}
 		if err := report.recordFault(err); err != nil {
 			return err

@@ -109,6 +109,11 @@ func TestBalanceSnapshotsAreReopenedCheckedAndDropped(t *testing.T) {
 	require.Equal(t, expected, listFaults(t, h.newCheck(store)))
 	require.NoError(t, store.DropBelow(testBlockCount))
 	require.Equal(t, []uint64{20}, store.ListBalanceHeights())
+
+	putBalances(t, store, testBlockCount, state)
+	_, err = store.CheckSegment(t.Context(), testBlockCount)
+	require.NoError(t, err)
+	require.Equal(t, []uint64{20}, store.ListBalanceHeights(), "the scrub removes a snapshot that does not match its block")
 }
 
 // BenchmarkBalanceSnapshot writes a snapshot, and reads one account from it.

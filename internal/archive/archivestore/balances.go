@@ -2,6 +2,7 @@ package archivestore
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"path"
 	"slices"
@@ -94,11 +95,28 @@ func (s *Store) dropBalances(heights eventlog.HeightRange) error {
 		if !heights.Contains(height) {
 			continue
 		}
-		s.balanceHeights.Store(new(slices.DeleteFunc(slices.Clone(s.ListBalanceHeights()), func(other uint64) bool { return other == height })))
-		for _, suffix := range []string{layout.IndexSuffix, layout.AccountsSuffix} {
-			if err := s.files.remove(layout.FormatBalancesName(height, suffix)); err != nil {
-				return err
-			}
+		if err := s.removeBalances(height); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Store) removeBalances(height uint64) error {
+	s.balanceHeights.Store(new(slices.DeleteFunc(slices.Clone(s.ListBalanceHeights()), func(other uint64) bool { return other == height })))
+	return cmp.Or(s.files.remove(layout.FormatBalancesName(height, layout.IndexSuffix)), s.files.remove(layout.FormatBalancesName(height, layout.AccountsSuffix)))
+}
+
+// removeDamagedBalances deletes the first snapshot at heights that does not match its block, so that it is stored again.
+func (s *Store) removeDamagedBalances(ctx context.Context, heights eventlog.HeightRange) error {
+	for _, height := range s.ListBalanceHeights() {
+		if !heights.Contains(height) {
+			continue
+		}
+		if header, err := s.GetHeader(height); err == nil && archive.FindFault(archive.VerifyBalances(ctx, s, header)) != nil {
+			s.writeMutex.Lock()
+			defer s.writeMutex.Unlock()
+			return cmp.Or(s.removeBalances(height), s.syncFiles())
 		}
 	}
 	return nil

@@ -42,7 +42,7 @@ func (s *Store) ProbeSegment(height uint64) {
 	}
 }
 
-// CheckSegment reads all of the segment that holds height, with its commits, and repairs its block hashes. It turns what
+// CheckSegment reads all of the segment that holds height, with its commits and balance snapshot, and repairs its block hashes. It turns what
 // is damaged into a gap, which Append and Fill close, and returns those heights.
 func (s *Store) CheckSegment(ctx context.Context, height uint64) (damaged eventlog.Ranges, err error) {
 	for _, series := range []*series{s.blocks, s.commits} {
@@ -60,7 +60,7 @@ func (s *Store) CheckSegment(ctx context.Context, height uint64) (damaged eventl
 			}
 		}
 	}
-	return damaged, nil
+	return damaged, s.removeDamagedBalances(ctx, segment)
 }
 
 // RunScrub calls CheckSegment for one old segment after another, until ctx ends or the disk fails. It calls report

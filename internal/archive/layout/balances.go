@@ -19,11 +19,13 @@ import (
 // The index has each chunk's depth, size and hash. The depths determine the shape of the trie above the chunks, and so
 // each chunk's address prefix and the root.
 
+// The files of balance snapshots, and their limits.
 const (
-	// BalanceDirectory has the two files of each balance snapshot.
+	// BalanceDirectory has the balance snapshots.
 	BalanceDirectory = "balances"
-	AccountsSuffix   = ".accounts"
-	IndexSuffix      = ".index"
+	// AccountsSuffix and IndexSuffix end the names of a snapshot's two files.
+	AccountsSuffix = ".accounts"
+	IndexSuffix    = ".index"
 	// MaxBalanceIndexSize allows about five billion accounts.
 	MaxBalanceIndexSize = 64 << 20
 	// balancePeriod is short enough that every calendar month has a snapshot, even if a tenth of the slots is missed.

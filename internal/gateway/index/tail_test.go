@@ -110,3 +110,21 @@ func TestFilterAdmitsTheHeightsOfADroppedGeneration(t *testing.T) {
 	}
 	require.False(t, x.recentIDs.mayContain(&h.savedID, h.Kestrel.Height()+1))
 }
+
+func TestUnwrittenSettlementOfAMissingBlockCountsAsPending(t *testing.T) {
+	pair := ledgertest.NewPair(t, ledgertest.Options{Version: protocol.Version3})
+	commitOperations(t, pair.Kestrel, pair.Kestrel.BuildTransfer(1000))
+	savingHeight := pair.Kestrel.Height()
+	pair.RelayUntilIdle()
+	indexes, closeIndexes := openIndexes(t, vfs.NewMem())
+	defer closeIndexes()
+	for _, height := range listHeights(pair.Kestrel)[savingHeight:] {
+		block, err := NewBlock(pair.Kestrel.GetBlock(height).Header, pair.Kestrel.GetBlock(height).Events)
+		require.NoError(t, err)
+		require.NoError(t, indexes[0].CompleteBlock(block))
+	}
+	require.Equal(t, eventlog.Ranges{{First: savingHeight, Last: savingHeight}}, indexes[0].ListUnwrittenBatchHeights())
+	require.NoError(t, indexes[0].WriteTail())
+	require.Empty(t, indexes[0].ListUnwrittenBatchHeights())
+	require.Len(t, indexes[0].ListUnexplainedSettlements(), 1)
+}
