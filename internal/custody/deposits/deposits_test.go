@@ -333,10 +333,8 @@ func testImportedBlocks(s *scanTest) {
 func testUnavailableBlocks(s *scanTest) {
 	customer := s.deriveAddress("7")
 	prunedHeight := s.deposit(1, customer.Address)
-	for header, err := s.Kestrel.GetTip(s.Context()); header.Height() <= prunedHeight; {
-		header, err = s.Kestrel.WaitForBlock(s.Context(), header.Height())
-		require.NoError(s, err)
-	}
+	_, err := s.Kestrel.WaitForBlock(s.Context(), prunedHeight)
+	require.NoError(s, err)
 	s.service.Client = connectToPrunedKestrel(s, prunedHeight+1)
 	stop := s.startReplica()
 	s.waitForStatus(func(status LedgerStatus) bool { return status.LatestHeight > 0 })

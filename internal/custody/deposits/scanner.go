@@ -19,7 +19,6 @@ import (
 	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/lightclient"
-	"github.com/proofrelay/proofrelay/protocol"
 )
 
 const (
@@ -187,77 +186,5 @@ func (s *Scanner) commitPages(ctx context.Context, pages []client.DepositPage) (
 		if err := s.service.DB.Write(ctx, &batch); err != nil || isStored {
 			return state.pending, err
 		}
-	}
-}
-
-// Types of the events that a scan appends.
-const (
-	EventDeposit = "deposit"
-	EventSweep   = "sweep"
-)
-
-// Payment is the data of an EventDeposit or an EventSweep.
-type Payment struct {
-	Ledger string    `json:"ledger"`
-	Height uint64    `json:"height"`
-	Time   time.Time `json:"time"`
-	// Address is the receiver.
-	Address    string `json:"address"`
-	CustomerID string `json:"customer_id,omitempty"`
-	Sender     string `json:"sender"`
-	protocol.Coin
-	Memo string `json:"memo,omitempty"`
-	// Fee is set for a sweep.
-	Fee           protocol.Amount `json:"fee,omitzero"`
-	TransactionID protocol.Hash   `json:"transaction_id,omitzero"`
-}
-
-// FormatSweepTopic returns the topic of the deposits to customers' addresses on a ledger.
-func FormatSweepTopic(ledgerID string) string { return "sweep/" + ledgerID }
-
-func (s *Scanner) buildEvents(ctx context.Context, pages []client.DepositPage) (reported []events.Event, _ error) {
-	var receivers []protocol.Address
-	for _, page := range pages {
-		for index := range page.Deposits {
-			receivers = append(receivers, page.Deposits[index].Receiver)
-		}
-	}
-	var batch database.Batch
-	records := queryAddresses(&batch, s.ledger.ID(), receivers)
-	if err := s.service.DB.Read(ctx, &batch); err != nil {
-		return nil, err
-	}
-	for _, page := range pages {
-		for index := range page.Deposits {
-			deposit := &page.Deposits[index]
-			switch record, isRegistered := records[deposit.Receiver]; {
-			case s.isSweep(deposit):
-				data := s.convertDeposit(page.Height, deposit)
-				data.Fee, data.Memo = deposit.SendFee, ""
-				reported = append(reported, events.Event{ID: "sweep/" + deposit.ID, Type: EventSweep, Height: page.Height, Data: data})
-			case isRegistered && page.Height >= record.startHeight && !record.imported.Contains(page.Height):
-				data := s.convertDeposit(page.Height, deposit)
-				event := events.Event{ID: deposit.ID, Type: EventDeposit, Height: page.Height, Data: data}
-				if data.CustomerID = record.customerID; data.CustomerID != "" {
-					event.Topic = FormatSweepTopic(s.ledger.ID())
-				}
-				reported = append(reported, event)
-			}
-		}
-	}
-	return reported, nil
-}
-
-func (s *Scanner) isSweep(deposit *client.Deposit) bool {
-	coldAddress, hasColdAddress := s.service.ColdAddresses[s.ledger.ID()]
-	isToCold := hasColdAddress && deposit.Receiver == coldAddress && deposit.Sender == s.service.HotAddress && deposit.Memo == SweepMemo
-	return deposit.Kind == protocol.OperationSend && (isToCold || s.service.Seed.isSweep(deposit))
-}
-
-func (s *Scanner) convertDeposit(height uint64, deposit *client.Deposit) *Payment {
-	return &Payment{
-		Ledger: s.ledger.ID(), Height: height, Time: deposit.Time.UTC(),
-		Address: protocol.FormatAddress(s.ledger.ID(), deposit.Receiver), Sender: protocol.FormatAddress(deposit.SourceLedgerID, deposit.Sender),
-		Coin: protocol.Coin{Denom: deposit.Denom, Amount: deposit.Amount}, Memo: deposit.Memo, TransactionID: deposit.TransactionID,
 	}
 }

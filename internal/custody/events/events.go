@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/proofrelay/proofrelay/internal/custody/database"
+	"github.com/proofrelay/proofrelay/internal/parallel"
 )
 
 // Schema has the log and the tables of its queues.
@@ -50,8 +51,10 @@ type Event struct {
 }
 
 var insertEvents = database.List{
-	Query: `INSERT INTO events (position, token, append_ms, height, id, type, topic, data) VALUES ... ON CONFLICT (height, id) DO NOTHING`,
-	Item:  `((SELECT last_position FROM event_log) - ?, $1, $2, ?, ?, ?, ?, ?)`,
+	Query: `INSERT INTO events (position, token, append_ms, height, id, type, topic, data)
+		SELECT (SELECT last_position FROM event_log) - column1, $1, $2, column2, column3, column4, column5, column6
+		FROM (VALUES ...) AS added WHERE TRUE ON CONFLICT (height, id) DO NOTHING`,
+	Item: `(CAST(? AS BIGINT), CAST(? AS BIGINT), ?, ?, ?, ?)`,
 }
 
 // Append adds the statements that append those of events whose IDs are new. They lock the log until the commit, so they
@@ -60,14 +63,16 @@ func Append(batch *database.Batch, events ...Event) {
 	if len(events) == 0 {
 		return
 	}
-	var items []any
-	for index, event := range events {
+	const itemSize = 6
+	items := make([]any, itemSize*len(events))
+	parallel.ForEach(len(events), func(index int) {
+		event := &events[index]
 		data, err := json.Marshal(event.Data)
 		if err != nil {
 			panic(fmt.Sprintf("encode the data of event %s: %v", event.ID, err))
 		}
-		items = append(items, int64(len(events)-1-index), int64(event.Height), event.ID, event.Type, event.Topic, string(data))
-	}
+		copy(items[itemSize*index:], []any{int64(len(events) - 1 - index), int64(event.Height), event.ID, event.Type, event.Topic, string(data)})
+	})
 	batch.Exec(`UPDATE event_log SET last_position = last_position + $1`, len(events))
 	batch.QueryList(nil, insertEvents, items, GenerateToken(), time.Now().UnixMilli())
 }

@@ -33,7 +33,8 @@ const (
 	// defaultMinFeeMultiple keeps the fee of a sweep at or below a hundredth of the balance.
 	defaultMinFeeMultiple = 100
 	tasksPerClaim         = 5000
-	taskLease             = time.Minute
+	// A lease lasts this long, plus the blocks for which submitSweeps may wait.
+	baseLease = 5 * time.Second
 	// A sweep is checked after confirmationBlocks, and expires after validityBlocks.
 	confirmationBlocks = 3
 	validityBlocks     = 10
@@ -65,7 +66,7 @@ type Sweeper struct {
 // GetQueue returns the queue of the deposits that are not swept yet.
 func (s *Sweeper) GetQueue() events.Queue {
 	topic := deposits.FormatSweepTopic(s.Ledger.ID())
-	return events.Queue{DB: s.DB, Name: topic, Topic: topic, Lease: taskLease}
+	return events.Queue{DB: s.DB, Name: topic, Topic: topic, Lease: baseLease + s.getBlocksDuration(confirmationBlocks)}
 }
 
 // SweepDeposits runs a pass after each Interval, until an error occurs.
