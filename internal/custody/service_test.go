@@ -69,6 +69,7 @@ func TestService(t *testing.T) {
 	runOnWallet("limits hold across replicas", testSharesLimits)
 	runOnWallet("a killed replica is taken over", testTakesOverKilledReplica)
 	runOnWallet("a promoted standby has lost commits", testSurvivesLossyFailover)
+	runOnWallet("kills lose no deposit, sweep or webhook", testDepositsSurviveKills)
 }
 
 func testPaysOnce(t *testing.T, w *testWallet, location string) {
