@@ -58,4 +58,4 @@ At full size and before this change, the crowd's p99 was 19.4 s in a run without
 One run of the final version with 60% of the wallets on 12 cores had a p99 of 15.5 s and a maximum of 36.8 s. There, no validator refused anything, and no
 gateway refused a submission or a watch for overload. The three gateways closed 75,000 new connections at their `accept_queue` limit, nearly all in the
 ten seconds after the first full catch-up block. That is about ten times the new wallets of that time, so most were probes and retries.
-The likely cause is that stranded wallets start probes while their results queue behind the burst. That was not confirmed, and no fix was tried.
+The likely cause is that stranded wallets start probes while their results queue behind the burst. [Counting them](slow-wallets-blame-gateways.md) later confirmed that.
