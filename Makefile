@@ -92,7 +92,7 @@ test-known-bugs:
 promise-check: build
 	go run ./test/promisecheck
 
-# Simulates a halt of five hours. Needs one core for 35 minutes or more.
+# Simulates a halt of five hours. Needs one core for over an hour.
 long-outage:
 	go test -v -count 1 -timeout 3h ./test/simulation -run LongOutage -outage-duration 5h
 

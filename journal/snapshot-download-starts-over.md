@@ -19,7 +19,7 @@ checkpoints at random heights, and no other peer had the same snapshot.
 may have that height. It is given up only after 20 s without a chunk in which a peer offered an alternative, so an outage of the local link discards nothing.
 
 **Cost.** Random heights also kept validators from writing at the same time. Now each holds the selected state for a random time before it writes it: at most 2 minutes,
-a million operations and a quarter of the interval. The longest replay grows by that hold. A state of under 200,000 entries is written at once.
+a million operations and a quarter of the interval ([since extended](checkpoints-coincide.md)). The longest replay grows by that hold. A state of under 200,000 entries is written at once.
 
 Chunks still cannot be verified singly, so a peer that lies costs one download, as before. The chunks are in memory, so a restart of the downloading process starts over.
 

@@ -29,3 +29,7 @@ the answers of the symptom. These options were rejected by reasoning:
 
 **Test.** `TestRestartedValidatorCatchesUpWithMostListedPeersAbsent`, `TestLeaseSurvivesOnlyARestartOfTheProcess` and
 `TestVotingPowerAloneRenewsOnlyAnUnexpiredLease`. `test/knownbugs/long-outage-needs-third-of-peers` is the expected failure.
+
+**A running validator** is in the same position once its lease has expired: while it was cut off, the others can have changed the set without it. Two further options were rejected by reasoning.
+A validator with a third of the power could trust its set for as long as it runs, since no change can pass without it, but no validator of the symptom has that much.
+A ledger rule that delays every set change by hours would lengthen the lease, but a stolen key could then not be replaced at once, and a longer stall would still wait.
