@@ -1,6 +1,7 @@
 package withdrawals
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"time"
@@ -50,7 +51,7 @@ func (b *batcher[Input, Output]) submitCall(ctx context.Context, input Input) (o
 	}
 	select {
 	case <-c.done:
-		return c.output, c.err
+		return c.output, cmp.Or(ctx.Err(), c.err) // A batch may skip a call whose context has ended.
 	case <-ctx.Done():
 		return output, ctx.Err()
 	}

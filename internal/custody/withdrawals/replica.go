@@ -107,7 +107,7 @@ func (n *session) write(addStatements func(*database.Batch), onCommit func()) er
 		return err
 	} else if err != nil {
 		n.end(err)
-		return fmt.Errorf("%w: %w", database.ErrUnavailable, err)
+		return database.ErrUnavailable
 	}
 	if s.sequence++; onCommit != nil {
 		onCommit()
