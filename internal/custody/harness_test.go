@@ -52,15 +52,24 @@ type testWallet struct {
 
 // newTestWallet has amount of uusd on kestrel, and of uosp on osprey.
 func newTestWallet(t testing.TB, network *devnettest.Network, amount uint64) *testWallet {
+	w := newEmptyWallet(t, network)
+	w.addNativeFunds(amount)
+	return w
+}
+
+func newEmptyWallet(t testing.TB, network *devnettest.Network) *testWallet {
 	w := &testWallet{
 		t: t, network: network, key: protocol.GeneratePrivateKey(), directory: t.TempDir(), receiver: protocol.GeneratePrivateKey().Address(),
 	}
 	require.NoError(t, keyfile.Write(filepath.Join(w.directory, "hot.key"), w.key, ""))
 	require.NoError(t, keyfile.Write(filepath.Join(w.directory, "deposits.key"), protocol.GeneratePrivateKey(), ""))
 	require.NoError(t, os.WriteFile(filepath.Join(w.directory, "token"), []byte(testToken+"\r\n"), 0o600))
-	w.addFunds(network.Kestrel, "uusd", amount)
-	w.addFunds(network.Osprey, "uosp", amount)
 	return w
+}
+
+func (w *testWallet) addNativeFunds(amount uint64) {
+	w.addFunds(w.network.Kestrel, "uusd", amount)
+	w.addFunds(w.network.Osprey, "uosp", amount)
 }
 
 func (w *testWallet) addFunds(ledger *client.Ledger, denom string, amount uint64) {

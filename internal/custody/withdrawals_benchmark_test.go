@@ -45,10 +45,11 @@ func BenchmarkWithdrawals(b *testing.B) {
 		}
 		options.GatewayCount = 1
 	})
-	s := &benchmarkSetup{wallet: newTestWallet(b, network, 1_000_000_000), primary: custodytest.StartPostgres(b)}
+	s := &benchmarkSetup{wallet: newEmptyWallet(b, network), primary: custodytest.StartPostgres(b)}
 	s.standby = s.primary.StartStandby()
 	s.location = s.primary.GetFailoverURL(s.standby)
 	s.replicas = []*testReplica{s.startReplica(), s.startReplica()}
+	s.wallet.addNativeFunds(1_000_000_000)
 	for _, fault := range []string{"none", "kill", "failover"} {
 		for _, route := range [][2]string{{"kestrel", "osprey"}, {"osprey", "kestrel"}} {
 			b.Run(fmt.Sprintf("fault=%s/from=%s", fault, route[0]), func(b *testing.B) {

@@ -32,7 +32,8 @@ import (
 // lowest that gives the limit at most counterLimitBits bits. The next baseline removes the rounding error.
 
 const (
-	baselineInterval = 5 * time.Second
+	baselineInterval    = 5 * time.Second
+	maxCheapLookupCount = 1000
 	// daySlotMargin covers blocks that are finalized in a later slot than that of their proposal.
 	daySlotMargin = 4
 	// counterLimitBits lets a counter grow by the whole limit each day for 89 years.
@@ -173,6 +174,16 @@ func (s *Service) computeUsedAmounts(ctx context.Context, ledger *client.Ledger)
 	if err := s.advanceSpending(ctx, ledger, &spending, tip.Height(), tip.CommitTime()); err != nil {
 		return nil, nil, err
 	}
+	for _, row := range pending {
+		spending.Totals.addAmount(row.Denom, convertAmount(row.Amount))
+	}
+	// A pending row may already be in a block, and so count twice. For many rows finding out is expensive, and hardly
+	// matters below a quarter of the limit.
+	isExpensive := len(pending) > maxCheapLookupCount
+	pending = slices.DeleteFunc(pending, func(row *Withdrawal) bool {
+		limit := s.policy.getDailyLimit(row.Content)
+		return limit == nil || (isExpensive && new(big.Int).Lsh(spending.Totals.getTotal(row.Denom), 2).Cmp(convertAmount(*limit)) < 0)
+	})
 	ids := make([]protocol.PaymentID, len(pending))
 	for index, row := range pending {
 		ids[index] = protocol.DerivePaymentID(BuildKey(row.ID))
@@ -180,8 +191,8 @@ func (s *Service) computeUsedAmounts(ctx context.Context, ledger *client.Ledger)
 	// An ID that stays undetermined counts as pending, so the error is not needed.
 	statuses, _ := ledger.FindPayments(ctx, s.hotAddress, ids)
 	for index, status := range statuses {
-		if status == nil || status.Included.Height == 0 || status.Included.Height > spending.Height {
-			spending.Totals.addAmount(pending[index].Denom, convertAmount(pending[index].Amount))
+		if status != nil && status.Included.Height != 0 && status.Included.Height <= spending.Height {
+			spending.Totals.addAmount(pending[index].Denom, new(big.Int).Neg(convertAmount(pending[index].Amount)))
 		}
 	}
 	return spending.Totals, totals.stored, ctx.Err()
