@@ -144,6 +144,10 @@ func (w *testWallet) startReplica(location, settings string) *testReplica {
 	}
 	config, err := LoadConfig(w.writeConfig(location, settings))
 	require.NoError(w.t, err)
+	return w.runReplica(config)
+}
+
+func (w *testWallet) runReplica(config *Config) *testReplica {
 	ctx, cancel := context.WithCancel(w.t.Context())
 	addresses, result := make(chan string, 1), make(chan error, 1)
 	options := Options{

@@ -1,12 +1,15 @@
 package custody
 
 import (
+	"crypto/x509"
 	"encoding/base64"
+	"encoding/pem"
 	"fmt"
 	"io"
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
+	"net/http/httptest"
 	"net/url"
 	"os"
 	"slices"
@@ -61,6 +64,7 @@ func TestService(t *testing.T) {
 	})
 	runOnWallet("a refund is final", testReportsRefund)
 	runOnWallet("kills and losses at random times repeat nothing", testSurvivesRandomKills)
+	runOnWallet("it serves TLS", testServesTLS)
 	runOnWallet("a bad request changes nothing", testRefusesBadRequests)
 	runOnWallet("every route matches the OpenAPI document", testMatchesDescription)
 	runOnWallet("a lost database changes no answer", testSurvivesLostDatabase)
@@ -218,6 +222,27 @@ func testRefusesBadRequests(t *testing.T, w *testWallet) {
 	require.Equal(t, "not_found", r.awaitOutcome(http.MethodGet, "1", ""))
 	require.Equal(t, "paid", r.awaitOutcome(http.MethodPut, "1", "\uFEFF"+edit(`"ledger": "kestrel",`, "")))
 	w.requireReceived(10)
+}
+
+func testServesTLS(t *testing.T, w *testWallet) {
+	// This server only supplies a certificate for 127.0.0.1, and a client that trusts it.
+	server := httptest.NewTLSServer(nil)
+	defer server.Close()
+	key, err := x509.MarshalPKCS8PrivateKey(server.TLS.Certificates[0].PrivateKey)
+	require.NoError(t, err)
+	config, err := LoadConfig(w.writeConfig("custody.db", ""))
+	require.NoError(t, err)
+	config.TLSCertificateFile, config.TLSKeyFile = config.resolvePath("tls.crt"), config.resolvePath("tls.key")
+	require.NoError(t, os.WriteFile(config.TLSCertificateFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600))
+	require.NoError(t, os.WriteFile(config.TLSKeyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600))
+	location := strings.Replace(w.runReplica(config).url, "http:", "https:", 1) + "/v1/status"
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, location, nil)
+	require.NoError(t, err)
+	request.Header.Set("Authorization", "Bearer "+testToken)
+	response, err := server.Client().Do(request)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	require.Equal(t, http.StatusOK, response.StatusCode)
 }
 
 func testMatchesDescription(t *testing.T, w *testWallet) {
