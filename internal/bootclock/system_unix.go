@@ -11,7 +11,7 @@ import (
 
 func readSystemClock() time.Duration {
 	var reading unix.Timespec
-	if err := unix.ClockGettime(clockID, &reading); err != nil {
+	if err := getClockTime(&reading); err != nil {
 		// Every kernel that Go supports has this clock.
 		panic(fmt.Sprintf("clock_gettime(%d) failed: %v", clockID, err))
 	}

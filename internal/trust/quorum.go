@@ -22,6 +22,11 @@ func (t *Tally) Add(party Party) {
 		return
 	}
 	t.parties = append(t.parties, party)
+	t.countParty(party)
+}
+
+// countParty is Add for a caller that passes no party twice.
+func (t *Tally) countParty(party Party) {
 	if party.IsOperator {
 		t.OperatorCount++
 	} else {
@@ -30,7 +35,7 @@ func (t *Tally) Add(party Party) {
 }
 
 // CountParties returns the number of parties of both kinds.
-func (t *Tally) CountParties() int { return len(t.parties) }
+func (t *Tally) CountParties() int { return t.ValidatorCount + t.OperatorCount }
 
 // Roster describes the parties that are listed for one ledger.
 type Roster struct {

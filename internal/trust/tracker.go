@@ -13,7 +13,6 @@ package trust
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -51,6 +50,11 @@ func NewClaim(tip *lightclient.Header, requestTime bootclock.Time) Claim {
 	return Claim{SigningState: state, Height: tip.Height(), RequestTime: requestTime}
 }
 
+type partyClaim struct {
+	Claim
+	party Party
+}
+
 // Tracker holds what is known about the validator sets of one ledger. It is safe for concurrent use.
 type Tracker struct {
 	roster   Roster
@@ -67,7 +71,8 @@ type Tracker struct {
 	changeHeights *lru.Cache[SigningState, uint64]
 
 	mutex  sync.Mutex
-	claims map[Party]Claim
+	// claims has one entry per party, by descending height.
+	claims []partyClaim
 	// confirmed is the highest claim that a quorum has made.
 	confirmed      Claim
 	verifiedHeight uint64
@@ -75,7 +80,7 @@ type Tracker struct {
 
 // NewTracker returns a tracker that knows only the set pinned, and has confirmed nothing.
 func NewTracker(identity protocol.LedgerIdentity, pinned protocol.ValidatorSet, roster Roster) *Tracker {
-	tracker := &Tracker{roster: roster, identity: identity, claims: make(map[Party]Claim)}
+	tracker := &Tracker{roster: roster, identity: identity}
 	tracker.AddCheckpoint(Checkpoint{Validators: pinned})
 	// The capacities are valid.
 	tracker.laterSets, _ = lru.New[protocol.Hash, protocol.ValidatorSet](2 * MaxSetChanges)
@@ -87,16 +92,30 @@ func NewTracker(identity protocol.LedgerIdentity, pinned protocol.ValidatorSet, 
 func (t *Tracker) RecordClaim(party Party, claim Claim) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if !claim.RequestTime.Before(t.claims[party].RequestTime) {
-		t.claims[party] = claim
+	if claim.RequestTime.Before(t.getClaim(party).RequestTime) {
+		return
 	}
+	t.claims = slices.DeleteFunc(t.claims, func(earlier partyClaim) bool { return earlier.party == party })
+	index, _ := slices.BinarySearchFunc(t.claims, claim.Height, func(other partyClaim, height uint64) int { return cmp.Compare(height, other.Height) })
+	t.claims = slices.Insert(t.claims, index, partyClaim{Claim: claim, party: party})
+}
+
+// getClaim returns the zero Claim if party has made none.
+func (t *Tracker) getClaim(party Party) Claim {
+	for index := range t.claims {
+		if t.claims[index].party == party {
+			return t.claims[index].Claim
+		}
+	}
+	return Claim{}
 }
 
 // FindClaim returns the claim of party, and whether it counts toward a confirmation since cutoff.
 func (t *Tracker) FindClaim(party Party, cutoff bootclock.Time) (claim Claim, isCounted bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.claims[party], t.isCounted(t.claims[party], cutoff)
+	claim = t.getClaim(party)
+	return claim, t.isCounted(claim, cutoff)
 }
 
 func (t *Tracker) isCounted(claim Claim, cutoff bootclock.Time) bool {
@@ -120,13 +139,22 @@ func (t *Tracker) recordChangeHeight(signers SigningState, height uint64) {
 func (t *Tracker) FindConfirmed(cutoff bootclock.Time) (confirmed Claim, found bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	byDescendingHeight := func(left, right Party) int { return cmp.Compare(t.claims[right].Height, t.claims[left].Height) }
-	agreement := Agreement[SigningState]{Roster: t.roster}
-	for _, party := range slices.SortedFunc(maps.Keys(t.claims), byDescendingHeight) {
-		if claim := t.claims[party]; t.isCounted(claim, cutoff) && agreement.AddVote(party, claim.SigningState) {
-			claim.Height = max(claim.Height, t.confirmed.Height)
-			t.confirmed = claim
-			return claim, true
+	// A wallet calls this a dozen times per transfer, so it allocates nothing.
+	for index, candidate := range t.claims {
+		if !t.isCounted(candidate.Claim, cutoff) {
+			continue
+		}
+		var supporters Tally
+		supporters.countParty(candidate.party)
+		for _, higher := range t.claims[:index] {
+			if higher.SigningState == candidate.SigningState && t.isCounted(higher.Claim, cutoff) {
+				supporters.countParty(higher.party)
+			}
+		}
+		if t.roster.IsQuorum(supporters) {
+			candidate.Height = max(candidate.Height, t.confirmed.Height)
+			t.confirmed = candidate.Claim
+			return candidate.Claim, true
 		}
 	}
 	return Claim{}, false

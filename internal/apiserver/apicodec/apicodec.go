@@ -16,6 +16,10 @@ import (
 // maxFieldsPerElement allows for the commas in JSON that separate fields and not list elements.
 const maxFieldsPerElement = 8
 
+// maxUncheckedBytes of input cannot reach FixedOverheadBytes, even if each 2 bytes are an empty message of the API's largest
+// type. That covers all messages of a wallet, whose check would cost a third of their unmarshaling.
+const maxUncheckedBytes = 8 << 10
+
 // WithHandlerCodecs returns the protobuf and JSON codecs of a server. They refuse a request with far
 // more than maxElements list elements; the handler still checks the exact limit, and names the field.
 // An unknown JSON field is an error, since ignoring a misspelt one would change the request's meaning.
@@ -53,10 +57,13 @@ func (binaryCodec) Marshal(message any) ([]byte, error) {
 
 func (c binaryCodec) Unmarshal(encoded []byte, target any) error {
 	message := target.(proto.Message)
-	descriptor := message.ProtoReflect().Descriptor()
-	estimate := sizeEstimate{maxElements: c.maxElements, maxBytes: FixedOverheadBytes + OverheadPerWireByte*len(encoded)}
-	if err := estimate.addMessage(encoded, descriptor, 0); err != nil {
-		return fmt.Errorf("%s of %d bytes: %w", descriptor.Name(), len(encoded), err)
+	// Each list element takes at least one byte.
+	if len(encoded) > maxUncheckedBytes || len(encoded)/maxFieldsPerElement > c.maxElements {
+		descriptor := message.ProtoReflect().Descriptor()
+		estimate := sizeEstimate{maxElements: c.maxElements, maxBytes: FixedOverheadBytes + OverheadPerWireByte*len(encoded)}
+		if err := estimate.addMessage(encoded, descriptor, 0); err != nil {
+			return fmt.Errorf("%s of %d bytes: %w", descriptor.Name(), len(encoded), err)
+		}
 	}
 	return proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(encoded, message)
 }

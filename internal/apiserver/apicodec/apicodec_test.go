@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/internal/alloctest"
@@ -64,4 +66,19 @@ func TestPackedValuesAreCountedWhateverTheirWidth(t *testing.T) {
 	}
 	require.NoError(t, decodePage(math.MaxUint64, 129), "a validator's page has at most this many timeouts")
 	require.ErrorContains(t, decodePage(1, 1024), "bytes of memory")
+}
+
+func TestUncheckedInputCannotExceedTheFixedOverhead(t *testing.T) {
+	messageCount := 0
+	protoregistry.GlobalFiles.RangeFilesByPackage("proofrelay.v1", func(file protoreflect.FileDescriptor) bool {
+		for index := range file.Messages().Len() {
+			var empty sizeEstimate
+			descriptor := file.Messages().Get(index)
+			require.NoError(t, empty.addMessage(nil, descriptor, 0))
+			require.LessOrEqual(t, maxUncheckedBytes/2*(empty.byteCount+scalarBytes), FixedOverheadBytes, descriptor.Name())
+			messageCount++
+		}
+		return true
+	})
+	require.Positive(t, messageCount)
 }
