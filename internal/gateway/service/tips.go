@@ -33,7 +33,7 @@ func (g *Gateway) GetTips(
 	return connect.NewResponse(response), nil
 }
 
-// DescribeTips is GetTips for any transport. The caller may replace a tip's header, if it has one, and must modify nothing else.
+// DescribeTips is GetTips for any transport. The caller must not modify the result.
 func (g *Gateway) DescribeTips(ctx context.Context, query *proofrelayv1.GetTipsRequest) (*proofrelayv1.GetTipsResponse, error) {
 	if err := checkChallenge(query.GetChallenge()); err != nil {
 		return nil, err

@@ -4,6 +4,8 @@ import (
 	"hash/maphash"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/lightclient"
 )
@@ -15,8 +17,8 @@ const slotCount = 8
 var digestSeed = maphash.MakeSeed()
 
 // headerSlots mirrors the headers that a wallet has stored, so that each crosses the connection once. It keeps only their
-// digests, and replaces the least recently used. A response has at most two headers, so it never replaces one that it
-// names. The responses must be sent in the order in which they pass compactResponse.
+// digests, and replaces the least recently used. The ledgers' parameters use slots too. A response names at most four
+// slots, so it never replaces one of those. The responses must be sent in the order in which they pass compactResponse.
 type headerSlots struct {
 	digests [slotCount]uint64
 	// useTimes has the value of useCount at each slot's last use, or 0 for an empty slot.
@@ -24,13 +26,15 @@ type headerSlots struct {
 	useCount uint64
 }
 
-// compactResponse replaces the headers of response and of proof, which may be nil, by the indexes of their slots. It
-// modifies the messages that hold them, but no byte slice.
+// compactResponse replaces the headers and parameters of response and of proof, which may be nil, by the indexes of their
+// slots, and removes unproven balances. It modifies the messages that hold them, but no byte slice, and copies the tips,
+// which sockets share.
 func (h *headerSlots) compactResponse(response *proofrelayv1.WalletResponse, proof *lightclient.TransferProof) {
-	for _, tip := range response.GetTips().GetTips() {
-		h.replaceHeader(response, &tip.Header)
+	if shared := response.GetTips(); shared != nil {
+		response.Response = &proofrelayv1.WalletResponse_Tips{Tips: h.compactTips(response, shared)}
 	}
 	if balances := response.GetBalances(); balances != nil {
+		balances.Balances = nil
 		h.replaceHeader(response, &balances.Header)
 	}
 	if evidence := response.GetUpdate().GetEvidence(); evidence != nil {
@@ -40,6 +44,17 @@ func (h *headerSlots) compactResponse(response *proofrelayv1.WalletResponse, pro
 		h.replaceHeader(response, &proof.Header)
 		h.replaceHeader(response, &proof.OutcomeHeader)
 	}
+}
+
+func (h *headerSlots) compactTips(response *proofrelayv1.WalletResponse, shared *proofrelayv1.GetTipsResponse) *proofrelayv1.GetTipsResponse {
+	compacted := &proofrelayv1.GetTipsResponse{Confirmations: shared.GetConfirmations(), Receipt: shared.GetReceipt(), HaltedTips: shared.GetHaltedTips()}
+	for _, tip := range shared.GetTips() {
+		tip = proto.CloneOf(tip)
+		h.replaceHeader(response, &tip.Header)
+		h.replaceHeader(response, &tip.Parameters)
+		compacted.Tips = append(compacted.Tips, tip)
+	}
+	return compacted
 }
 
 // replaceHeader replaces *header, unless it is empty, and adds it to response if the wallet lacks it.

@@ -147,8 +147,11 @@ export class WalletSocket {
     update[HEADER_SLOTS] = this.#headerSlots;
     for (const holder of [...parseList(parseFields(response.tips).tips, 2), response.balances, update.evidence]) {
       const fields = parseFields(holder);
-      // One byte takes four characters. An index without a header stays, and fails to decode.
-      if (typeof fields.header === "string" && fields.header.length === 4) fields.header = this.#headerSlots[parseBytes(fields.header)[0]] ?? fields.header;
+      for (const name of ["header", "parameters"]) {
+        const value = fields[name];
+        // One byte takes four characters. An index of an empty slot stays, and fails to decode.
+        if (typeof value === "string" && value.length === 4) fields[name] = this.#headerSlots[parseBytes(value)[0]] ?? value;
+      }
     }
   }
 
