@@ -58,3 +58,6 @@ All 14 servers and 100 wallets together used 0.22 cores of virtual time over the
 | The withholding relayer's offers | 7%, without the servers' side | It is part of the load. |
 | Listing the pending batches after each block | 3% | Unchanged |
 | The check's search for a height | 2%, and quadratic | Now a binary search |
+
+In the fourth hour the whole network used 0.33 cores. A sample of 20 s there had 20% in garbage collection, 12% in the withholding relayer, and 8% each in the relayers' and the servers' side of the listings.
+No role's cost is worth a change, so the run still takes over an hour.
