@@ -66,10 +66,8 @@ func Ask[E, T any](ctx context.Context, order []E, timing Timing, send SendFunc[
 					continue
 				}
 				startAttempts(timing.Budget.TakeHedges(min(runningCount, initialCount, len(order)-startedCount)), true)
-				// Several slow endpoints in a row suggest an overload, which more attempts would worsen.
-				if hedgeCount++; timing.Latency != nil || hedgeCount > 1 {
-					hedgeDelay *= 2
-				}
+				hedgeCount++
+				hedgeDelay = timing.computeNextHedgeDelay(hedgeDelay, hedgeCount)
 				hedgeTimer.Reset(hedgeDelay)
 			case response := <-responses:
 				runningCount--

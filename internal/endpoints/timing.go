@@ -47,6 +47,15 @@ func (t Timing) computeHedgeDelay() time.Duration {
 	return min(delay, cmp.Or(t.MaxHedgeDelay, delay))
 }
 
+// computeNextHedgeDelay follows hedgeCount hedges. Several slow endpoints in a row suggest an overload, which more
+// attempts would worsen.
+func (t Timing) computeNextHedgeDelay(previous time.Duration, hedgeCount int) time.Duration {
+	if t.Latency != nil || hedgeCount > 1 {
+		return 2 * previous
+	}
+	return previous
+}
+
 func (t Timing) computeTimeout() time.Duration {
 	return t.PollDuration + cmp.Or(t.Timeout, DefaultTimeout)
 }
