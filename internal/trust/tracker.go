@@ -70,7 +70,7 @@ type Tracker struct {
 	// height is in the key because a version 1 header names no network, so it must not void a later version's claim.
 	changeHeights *lru.Cache[SigningState, uint64]
 
-	mutex  sync.Mutex
+	mutex sync.Mutex
 	// claims has one entry per party, by descending height.
 	claims []partyClaim
 	// confirmed is the highest claim that a quorum has made.

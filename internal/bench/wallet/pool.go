@@ -3,6 +3,7 @@ package wallet
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -22,6 +23,9 @@ const (
 	maxWorkerCount   = 512
 	// maxWorkerThreads keeps the idle threads of many workers from spinning on the validators' cores.
 	maxWorkerThreads = 8
+	// crowdedNiceness gives a worker 0.4 of a server's share of the CPU time. It applies once the online wallets need more
+	// than one process per two cores. Equal shares would then leave a gateway less than its average need while it pushes results.
+	crowdedNiceness = 4
 	// jobsPerWrite consecutive jobs go to one worker. They then share a write, and often the check of a receipt's signatures.
 	jobsPerWrite = 16
 )
@@ -115,7 +119,15 @@ func (p *Pool) startWorker(online onlineShare, threadCount int) (ok bool) {
 	p.workers = append(p.workers, worker)
 	child.Send(request{Config: new(p.config), Online: online})
 	worker.sendBarrier()
-	p.receivers.Go(func() { p.receiveResponses(worker) })
+	hasLowPriority := 2*p.onlineWorkerCount > runtime.GOMAXPROCS(0)
+	p.receivers.Go(func() {
+		if hasLowPriority {
+			if err := child.LowerPriority(crowdedNiceness); err != nil {
+				slog.Warn("a process of wallets keeps the priority of the servers", "error", err)
+			}
+		}
+		p.receiveResponses(worker)
+	})
 	return true
 }
 

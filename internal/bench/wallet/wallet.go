@@ -20,6 +20,7 @@ const retryDelay = time.Second
 type wallet struct {
 	job            *Job
 	source         *client.Ledger
+	priority       *resultPriority
 	dropOnOverload bool
 	// identifier is the payment's ID, if the job has one.
 	identifier string
@@ -44,6 +45,8 @@ func (w *wallet) run(ctx context.Context) {
 	}
 	if err == nil {
 		w.executedID = status.ID
+		w.priority.recordResult()
+		w.priority.yieldToResults()
 		err = w.checkReceiverBalance(ctx, status)
 	}
 	if err != nil {

@@ -3,7 +3,6 @@ package wallet
 import (
 	"context"
 	"crypto/rand"
-	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"io"
@@ -20,6 +19,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/bench/dialer"
 	"github.com/proofrelay/proofrelay/internal/bench/subprocess"
 	"github.com/proofrelay/proofrelay/internal/bench/tracker"
+	"github.com/proofrelay/proofrelay/internal/gctuner"
 	"github.com/proofrelay/proofrelay/internal/parallel"
 	"github.com/proofrelay/proofrelay/internal/poll"
 )
@@ -42,14 +42,14 @@ type worker struct {
 	network      *client.Network
 	dialer       *dialer.Dialer
 	requestCount atomic.Uint64
-	// headerCache is all that wallets share: the signature checks of identical headers.
-	headerCache *client.HeaderCache
-	// tlsConfig holds the parsed root certificate, as a system's store would. It has no session cache.
-	tlsConfig *tls.Config
+	// headerCache and certificates are all that wallets share: the checks of identical signatures.
+	headerCache  *client.HeaderCache
+	certificates certificateCache
 	// multiplexer is that of the latest wallet, or nil.
 	multiplexer      *multiplexer
 	multiplexerMutex sync.Mutex
 	onlineClients    []*client.Client
+	priority         resultPriority
 	// preparationCPUTime is the CPU time at which the worker got its start time.
 	preparationCPUTime time.Duration
 	profiling          sync.WaitGroup
@@ -57,18 +57,25 @@ type worker struct {
 
 // RunWorker serves a Pool until input ends.
 func RunWorker(ctx context.Context, input io.Reader, output io.WriteCloser) error {
+	runRound, closePipe, err := newPollerRound()
+	if err != nil {
+		return err
+	}
+	defer func() { _ = closePipe() }() // The pipe holds no data.
 	w := &worker{stream: subprocess.NewStream[response, request](input, output), headerCache: client.NewHeaderCache()}
+	w.priority.runRound = runRound
 	defer w.stream.Close()
 	defer w.profiling.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	go gctuner.UseHugePages(ctx)
 	go func() {
 		for poll.Sleep(ctx, reportInterval) == nil {
 			w.stream.Flush()
 		}
 	}()
 	var startErr error
-	err := w.stream.Receive(func(message *request) {
+	err = w.stream.Receive(func(message *request) {
 		switch {
 		case startErr != nil:
 		case message.Config != nil:
@@ -80,6 +87,7 @@ func RunWorker(ctx context.Context, input io.Reader, output io.WriteCloser) erro
 			w.setStartTime(ctx, message.StartTime)
 		case message.Job != nil:
 			go func() {
+				w.priority.yieldToResults()
 				parallel.GrowStack()
 				w.stream.Queue(response{WalletID: message.Job.WalletID, Result: new(w.runJob(ctx, message.Job))})
 			}()
@@ -101,14 +109,15 @@ func (w *worker) applyConfig(ctx context.Context, message *request) (err error) 
 	for index := range w.config.Checkpoints {
 		w.network.Ledgers[index].Checkpoint = &w.config.Checkpoints[index]
 	}
-	w.tlsConfig = &tls.Config{RootCAs: x509.NewCertPool(), MinVersion: tls.VersionTLS13}
+	authorities := x509.NewCertPool()
 	if path := w.network.CertificateAuthorityFile; path != "" {
 		certificates, err := os.ReadFile(path)
 		if err != nil {
 			return err
 		}
-		w.tlsConfig.RootCAs.AppendCertsFromPEM(certificates)
+		authorities.AppendCertsFromPEM(certificates)
 	}
+	w.certificates.setAuthorities(authorities)
 	if startTime := w.config.Links.StartTime; !startTime.IsZero() {
 		w.setStartTime(ctx, startTime)
 	}
@@ -143,7 +152,7 @@ func (w *worker) openClient(walletID uint64) (sdk *client.Client, closeClient fu
 		proxy.transport = own
 		return proxy
 	}
-	sdk, err = client.New(w.network, client.WithDialer(dial), client.WithTransportWrapper(wrapTransport), client.WithTLSConfig(w.tlsConfig),
+	sdk, err = client.New(w.network, client.WithDialer(dial), client.WithTransportWrapper(wrapTransport), client.WithTLSConfig(w.certificates.config.Load()),
 		client.WithHeaderCache(w.headerCache), client.WithRequestObserver(func(string) { w.requestCount.Add(1) }))
 	return sdk, func() {
 		sdk.Close()
@@ -176,7 +185,7 @@ func (w *worker) acquireMultiplexer(dial client.DialFunc) (*multiplexer, error) 
 }
 
 func (w *worker) runJob(ctx context.Context, job *Job) tracker.WalletResult {
-	first := wallet{job: job, dropOnOverload: w.config.DropOnOverload, storeSignature: func(signature *tracker.WalletSignature) {
+	first := wallet{job: job, priority: &w.priority, dropOnOverload: w.config.DropOnOverload, storeSignature: func(signature *tracker.WalletSignature) {
 		w.stream.Queue(response{WalletID: job.WalletID, Signature: signature})
 	}}
 	if job.HasPaymentID {
