@@ -64,6 +64,26 @@ func (n *oldNetwork) requireCustodyResumes(amounts map[string]int, laterAmount i
 	}
 }
 
+// requireCustodyFindsPayout repeats rows that the payout command of release 0.3.0 has paid from the key of bob to receiver.
+func (n *oldNetwork) requireCustodyFindsPayout(receiver string) {
+	formatRow := func(amount int) string {
+		return fmt.Sprintf(`{"receiver": %q, "denom": "uusd", "amount": "%d", "memo": ""}`, receiver, amount)
+	}
+	const program = `earlier_payments.program = "exchange"`
+	service := n.startCustody("payout.db", false, "hot.key", "devnet/keys/bob.key", program, `ledgers = ["kestrel"]`)
+	require.Eventually(n.t, func() bool {
+		return strings.Contains(service.callUntil(http.StatusServiceUnavailable, "PUT", "/v1/withdrawals/7", formatRow(1)), "earlier_payments.program")
+	}, commandTimeout, pollInterval)
+	service.stop()
+
+	service = n.startCustody("payout.db", false, "hot.key", "devnet/keys/bob.key", `"exchange"`, "'payout'\nwithdrawals.ledgers = ['kestrel']")
+	service.callUntil(http.StatusConflict, "PUT", "/v1/withdrawals/7", formatRow(5))
+	service.callUntil(http.StatusConflict, "PUT", "/v1/withdrawals/from-osprey", formatRow(1))
+	require.Equal(n.t, "paid", service.waitForOutcome("GET", "executed", ""))
+	require.Equal(n.t, "paid", service.waitForOutcome("PUT", "7", formatRow(1)))
+	service.stop()
+}
+
 func (n *oldNetwork) formatCustodyConfig(database, address string, isImported bool) string {
 	config := fmt.Sprintf(`version = 1
 network_file = %q
@@ -90,12 +110,14 @@ type custodyProcess struct {
 	stop    func()
 }
 
-func (n *oldNetwork) startCustody(database string, isImported bool) *custodyProcess {
+// startCustody takes pairs of old and new texts of the configuration.
+func (n *oldNetwork) startCustody(database string, isImported bool, replacements ...string) *custodyProcess {
 	port, releasePort, err := devnet.ReservePorts(1)
 	require.NoError(n.t, err)
 	n.t.Cleanup(releasePort)
 	address := fmt.Sprint("127.0.0.1:", port)
-	command := n.newCommand(n.Executable, "custody", "--config", n.writeFile("custody.toml", n.formatCustodyConfig(database, address, isImported)))
+	config := strings.NewReplacer(replacements...).Replace(n.formatCustodyConfig(database, address, isImported))
+	command := n.newCommand(n.Executable, "custody", "--config", n.writeFile("custody.toml", config))
 	command.Stderr = n.t.Output()
 	require.NoError(n.t, command.Start())
 	stop := func() {

@@ -63,6 +63,7 @@ func TestPaymentsOfRelease030AreNotRepeated(t *testing.T) {
 		writeRow("repeated", "repeated", 100)
 		runCase(exitRejected, "--allow-repeats", "repeated.csv")
 	}
+	n.requireCustodyFindsPayout(carol)
 	require.Regexp(t, `^1101101 uusd`, n.runCommand("balance "+carol+" uusd"))
 	require.Contains(t, n.runCommand("balance --json "+n.getAddress("carol.key", "osprey")+" uosp kestrel/uusd"),
 		`[{"denom":"uosp","amount":"1"},{"denom":"kestrel/uusd","amount":"10010"}]`)
