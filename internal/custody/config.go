@@ -59,6 +59,10 @@ func NewConfig(path string) *Config {
 func LoadConfig(path string) (*Config, error) {
 	c := NewConfig(path)
 	if err := tomlfile.Load(path, c); err != nil {
+		// The further lines of a syntax error quote the file, into which somebody may have pasted a secret.
+		if summary, _, hasExcerpt := strings.Cut(err.Error(), "\n"); hasExcerpt {
+			err = errors.New(summary)
+		}
 		return nil, err
 	}
 	for _, field := range []*string{&c.NetworkFile, &c.KeyFile, &c.PassphraseFile, &c.TokenFile, &c.TLSCertificateFile, &c.TLSKeyFile} {

@@ -30,6 +30,7 @@ func TestConfigRefusesUnsafeSettings(t *testing.T) {
 	for settings, expected := range map[string]string{
 		"listen_address = ':7400'":                    "is not on loopback",
 		"listen_address = '192.0.2.1:7400'":           "is not on loopback",
+		"token_file = s3cret":                         "line 3",
 		"tls_key_file = 'tls.key'":                    "need each other",
 		"database = 'host=db password=s3cret'":        "looks like a connection string",
 		"token = 's3cret'":                            `unknown key "token"`,

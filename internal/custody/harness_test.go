@@ -3,6 +3,7 @@ package custody
 import (
 	"bytes"
 	"context"
+	"crypto"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -43,6 +44,7 @@ type testWallet struct {
 	t         testing.TB
 	network   *devnettest.Network
 	key       protocol.PrivateKey
+	signer    crypto.Signer
 	directory string
 	// receiver is an address that only this wallet pays.
 	receiver protocol.Address
@@ -61,6 +63,7 @@ func newEmptyWallet(t testing.TB, network *devnettest.Network) *testWallet {
 	w := &testWallet{
 		t: t, network: network, key: protocol.GeneratePrivateKey(), directory: t.TempDir(), receiver: protocol.GeneratePrivateKey().Address(),
 	}
+	w.signer = w.key.Signer()
 	require.NoError(t, keyfile.Write(filepath.Join(w.directory, "hot.key"), w.key, ""))
 	require.NoError(t, keyfile.Write(filepath.Join(w.directory, "deposits.key"), protocol.GeneratePrivateKey(), ""))
 	require.NoError(t, os.WriteFile(filepath.Join(w.directory, "token"), []byte(testToken+"\r\n"), 0o600))
@@ -151,7 +154,7 @@ func (w *testWallet) runReplica(config *Config) *testReplica {
 	ctx, cancel := context.WithCancel(w.t.Context())
 	addresses, result := make(chan string, 1), make(chan error, 1)
 	options := Options{
-		Config: config, Signer: w.key.Signer(), IsNewKey: !w.hasStarted, Logger: telemetry.NewLogger(w.t.Output(), slog.LevelInfo),
+		Config: config, Signer: w.signer, IsNewKey: !w.hasStarted, Logger: telemetry.NewLogger(w.t.Output(), slog.LevelInfo),
 		OnListen: func(address string) { addresses <- address },
 	}
 	w.hasStarted = true
@@ -306,11 +309,11 @@ func (r *testReplica) awaitOutcome(method, id, body string) string {
 	return response["state"].(string)
 }
 
-// awaitField polls a withdrawal until its field has prefix.
-func (r *testReplica) awaitField(id, field, prefix string) {
+// awaitField polls a withdrawal until its field contains expected.
+func (r *testReplica) awaitField(id, field, expected string) {
 	for deadline := time.Now().Add(testTimeout); ; time.Sleep(testPollInterval) {
 		_, response := r.sendRequest(http.MethodGet, "/v1/withdrawals/"+id, "")
-		if strings.HasPrefix(fmt.Sprint(response[field]), prefix) {
+		if strings.Contains(fmt.Sprint(response[field]), expected) {
 			return
 		}
 		require.False(r.t, time.Now().After(deadline), "%v", response)

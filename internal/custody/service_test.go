@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"crypto"
 	"crypto/x509"
 	"encoding/base64"
 	"encoding/pem"
@@ -65,6 +66,7 @@ func TestService(t *testing.T) {
 	runOnWallet("a refund is final", testReportsRefund)
 	runOnWallet("kills and losses at random times repeat nothing", testSurvivesRandomKills)
 	runOnWallet("it serves TLS", testServesTLS)
+	runOnWallet("a failing signer is the waiting reason", testReportsFailingSigner)
 	runOnWallet("a bad request changes nothing", testRefusesBadRequests)
 	runOnWallet("every route matches the OpenAPI document", testMatchesDescription)
 	runOnWallet("a lost database changes no answer", testSurvivesLostDatabase)
@@ -148,6 +150,30 @@ func testReportsRefund(t *testing.T, w *testWallet) {
 	w.requireReceived(60)
 }
 
+// failingSigner signs only once isRepaired is set.
+type failingSigner struct {
+	crypto.Signer
+	isRepaired atomic.Bool
+}
+
+func (s *failingSigner) Sign(random io.Reader, message []byte, options crypto.SignerOpts) ([]byte, error) {
+	if !s.isRepaired.Load() {
+		return nil, protocol.ErrSignerUnavailable
+	}
+	return s.Signer.Sign(random, message, options)
+}
+
+func testReportsFailingSigner(t *testing.T, w *testWallet) {
+	signer := &failingSigner{Signer: w.signer}
+	w.signer = signer
+	r := w.startReplica("custody.db", "")
+	r.startWithdrawal("1", w.buildBody("kestrel", "kestrel", 1))
+	r.awaitField("1", "waiting_reason", protocol.ErrSignerUnavailable.Error())
+	signer.isRepaired.Store(true)
+	r.awaitField("1", "state", "paid")
+	require.NotContains(t, r.getObject("/v1/withdrawals/1"), "waiting_reason")
+}
+
 func testSurvivesRandomKills(t *testing.T, w *testWallet) {
 	const roundCount, countPerRound = 6, 10
 	var r *testReplica
@@ -180,6 +206,7 @@ func testRefusesBadRequests(t *testing.T, w *testWallet) {
 			"", "null", "[]", "{", valid + valid, edit(`"10"`, `10`), edit(`"10"`, `"0"`), edit(`"10"`, `"-1"`), edit(`"10"`, `"1.5"`),
 			edit(`"10"`, `"`+strings.Repeat("9", 80)+`"`), edit("{", `{"fee": "1",`), edit("{", `{"amount": "1",`), edit("{", `{"AMOUNT": "1",`),
 			edit(`"kestrel"`, `"heron"`), edit("kestrel1", "kestrel1q"), edit("uusd", ""), edit("{", "{\"memo\": \"\xff\","),
+			edit("{", `{"memo": "\udce9",`), edit("{", `{"memo": "\\\uD83D\u0041",`),
 			edit("{", `{"memo": "\u0000",`), edit("{", `{"memo": "`+strings.Repeat("m", 257)+`",`),
 			edit(w.formatReceiver("kestrel"), protocol.FormatAddress("kestrel", protocol.Address{})), edit(w.formatReceiver("kestrel"), w.formatReceiver("heron")),
 		},
@@ -220,7 +247,7 @@ func testRefusesBadRequests(t *testing.T, w *testWallet) {
 	}
 	require.Empty(t, r.getObject("/v1/withdrawals")["withdrawals"])
 	require.Equal(t, "not_found", r.awaitOutcome(http.MethodGet, "1", ""))
-	require.Equal(t, "paid", r.awaitOutcome(http.MethodPut, "1", "\uFEFF"+edit(`"ledger": "kestrel",`, "")))
+	require.Equal(t, "paid", r.awaitOutcome(http.MethodPut, "1", "\uFEFF"+edit(`"ledger": "kestrel",`, `"memo": "\ud83d\uDE00 \\udce9",`)))
 	w.requireReceived(10)
 }
 

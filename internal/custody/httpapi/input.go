@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,6 +16,9 @@ import (
 
 	"github.com/proofrelay/proofrelay/protocol"
 )
+
+// escapePattern matches an escaped backslash, a surrogate pair or, failing that, half of one.
+var escapePattern = regexp.MustCompile(`\\(?i:\\|ud[89ab]..\\ud[c-f]..|ud[89a-f]..)`)
 
 // DecodeBody reads one JSON object of at most maxSize bytes into destination. It refuses unknown and repeated fields.
 func DecodeBody(request *http.Request, maxSize int64, destination any) error {
@@ -26,6 +30,9 @@ func DecodeBody(request *http.Request, maxSize int64, destination any) error {
 		return Errorf(http.StatusRequestEntityTooLarge, CodeTooLarge, "the body exceeds %d bytes", maxSize)
 	case !utf8.Valid(body):
 		return Invalidf("the body is not UTF-8")
+	case slices.ContainsFunc(escapePattern.FindAll(body, -1), func(escape []byte) bool { return len(escape) == len(`\ud800`) }):
+		// Decoding would replace it by U+FFFD, and so make different identifiers equal.
+		return Invalidf("the body escapes one half of a surrogate pair")
 	}
 	body = bytes.TrimPrefix(body, []byte("\uFEFF"))
 	decoder := json.NewDecoder(bytes.NewReader(body))

@@ -155,8 +155,17 @@ func (p *payer) holdTask(t *task, reason error) {
 	}
 	t.holdDelay = min(max(2*t.holdDelay, minHoldDelay), maxHoldDelay)
 	t.dueTime = time.Now().Add(t.holdDelay)
-	p.tracker.setProgress(t.item, t.accepted.Content, Progress{State: StatePending, WaitingReason: protocol.EscapeText(reason.Error())})
+	p.setWaitingReason(t, reason)
 	p.held.pushTasks(t)
+}
+
+// setWaitingReason removes the reason if it is nil.
+func (p *payer) setWaitingReason(t *task, reason error) {
+	progress := Progress{State: StatePending}
+	if reason != nil {
+		progress.WaitingReason = protocol.EscapeText(reason.Error())
+	}
+	p.tracker.setProgress(t.item, t.accepted.Content, progress)
 }
 
 func (p *payer) checkHeld(ctx context.Context) (err error) {
@@ -234,6 +243,9 @@ func (p *payer) submitTasks(ctx context.Context) error {
 		// followInclusions repeats what fails here.
 		if err := loop.SubmitTracked(ctx, payments); err != nil && ctx.Err() == nil {
 			p.Logger.Warn("retrying the submission of withdrawals", "ledger", p.ledger.ID(), "error", err)
+			for _, t := range tasks {
+				p.setWaitingReason(t, err)
+			}
 		}
 		p.submitted.pushTasks(tasks...)
 	}
@@ -255,9 +267,7 @@ func (p *payer) reserveFunds(ctx context.Context, tasks []*task) (funded []*task
 			p.holdTask(t, err)
 			continue
 		}
-		if t.holdDelay != 0 {
-			p.tracker.setProgress(t.item, t.accepted.Content, Progress{State: StatePending})
-		}
+		p.setWaitingReason(t, nil)
 		t.payment, funded = p.newPayment(t), append(funded, t)
 	}
 	return funded
@@ -351,6 +361,11 @@ func (p *payer) followInclusions(ctx context.Context) (err error) {
 			t := tasks[index]
 			if !result.IsDone {
 				unfinished = append(unfinished, t)
+				if result.Status.State == client.StatePending {
+					p.setWaitingReason(t, nil)
+				} else if err != nil { // No endpoint has accepted a transaction.
+					p.setWaitingReason(t, err)
+				}
 			} else if p.releaseCost(t); result.Status.Included.Height != 0 {
 				p.applyUse(t, newUse(p.ledger, result.Status))
 			} else {
