@@ -10,6 +10,9 @@ var listLengths = []int{64, 8, 1}
 
 // List is a statement with a list of any length, such as the rows of an INSERT or the values of an IN. It runs several times
 // faster than one statement per item.
+//
+// The listed column of an IN must be the first of its index. PostgreSQL keeps the plan that it chose for a small table, and
+// that plan may use only the columns before the listed one, and so read all of their rows for each statement.
 type List struct {
 	// Query has one "..." in place of the list. Its parameters $1, $2 and so on are those that all items share.
 	Query string

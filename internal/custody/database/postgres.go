@@ -136,6 +136,9 @@ func (d *postgresDriver) runBatch(parent context.Context, statements []statement
 	} else {
 		batch.Queue("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")
 	}
+	// A prepared statement keeps the sequential scan that suited a small table, however much the table grows. The cost that
+	// this setting gives an unavoidable scan would trigger compilation.
+	batch.Queue(`SELECT set_config('enable_seqscan', 'off', true), set_config('jit', 'off', true)`)
 	for _, s := range statements {
 		batch.Queue(s.query, s.arguments...).Query(func(rows pgx.Rows) error {
 			for timer.Reset(postgresTimeout); s.visit != nil && rows.Next(); timer.Reset(postgresTimeout) {

@@ -27,7 +27,7 @@ var Schema = database.Schema{Name: "events", Migrations: [][]string{{
 		id TEXT NOT NULL, type TEXT NOT NULL, topic TEXT NOT NULL, data TEXT NOT NULL, UNIQUE (height, id))`,
 	`CREATE TABLE event_queues (name TEXT PRIMARY KEY, previous_position BIGINT NOT NULL, last_position BIGINT NOT NULL)`,
 	`CREATE TABLE event_tasks (queue TEXT, position BIGINT, due_ms BIGINT NOT NULL, claim_token BIGINT NOT NULL,
-		claim_count BIGINT NOT NULL, PRIMARY KEY (queue, position))`,
+		claim_count BIGINT NOT NULL, PRIMARY KEY (position, queue))`,
 	`CREATE INDEX event_tasks_by_due_time ON event_tasks (queue, due_ms, position)`,
 }, {
 	`INSERT INTO event_log VALUES (0)`, // PostgreSQL prepares a whole batch before it creates a table.

@@ -30,7 +30,7 @@ type Task struct {
 	// RetryDelay is set by the caller if the task must run again.
 	RetryDelay time.Duration
 
-	position, claimToken int64
+	position, claimToken, leaseEndMs int64
 }
 
 // ClaimTasks returns up to limit tasks, of which the new ones come from the next limit positions of the log. hasWork is false
@@ -53,11 +53,11 @@ func (q Queue) ClaimTasks(ctx context.Context, limit int) (tasks []*Task, hasWor
 		WHERE position > (SELECT previous_position FROM event_queues WHERE name = $1)
 		AND position <= (SELECT last_position FROM event_queues WHERE name = $1) AND $2 IN ('', topic)`, q.Name, q.Topic, now.UnixMilli())
 	leaseEndMs := now.Add(q.Lease).UnixMilli()
-	batch.Exec(`UPDATE event_tasks SET due_ms = $3, claim_token = $4, claim_count = claim_count + 1 WHERE queue = $1 AND position IN (
-		SELECT position FROM event_tasks WHERE queue = $1 AND due_ms <= $2 ORDER BY due_ms, position LIMIT $5)`,
+	batch.Exec(`UPDATE event_tasks SET due_ms = $3, claim_token = $4, claim_count = claim_count + 1 WHERE (position, queue) IN (
+		SELECT position, queue FROM event_tasks WHERE queue = $1 AND due_ms <= $2 ORDER BY due_ms, position LIMIT $5)`,
 		q.Name, now.UnixMilli(), leaseEndMs, claimToken, limit)
 	batch.Query(func(row database.Row) (err error) {
-		task := &Task{claimToken: claimToken}
+		task := &Task{claimToken: claimToken, leaseEndMs: leaseEndMs}
 		task.Event, err = scanEvent(row, &task.position, &task.ClaimCount)
 		tasks = append(tasks, task)
 		return err
@@ -72,9 +72,12 @@ func (q Queue) ClaimTasks(ctx context.Context, limit int) (tasks []*Task, hasWor
 // lockQueue orders the writers of one queue, which would otherwise deadlock on its tasks.
 const lockQueue = `UPDATE event_queues SET previous_position = last_position WHERE name = $1`
 
+// isClaimed names due_ms, so that either index of event_tasks leads to the rows of one claim only.
+const isClaimed = `queue = $1 AND claim_token = $2 AND due_ms = $3 AND position IN (...)`
+
 var (
-	deleteTasks   = database.List{Query: `DELETE FROM event_tasks WHERE queue = $1 AND claim_token = $2 AND position IN (...)`, Item: "?"}
-	postponeTasks = database.List{Query: `UPDATE event_tasks SET due_ms = $3 WHERE queue = $1 AND claim_token = $2 AND position IN (...)`, Item: "?"}
+	deleteTasks   = database.List{Query: `DELETE FROM event_tasks WHERE ` + isClaimed, Item: "?"}
+	postponeTasks = database.List{Query: `UPDATE event_tasks SET due_ms = $4 WHERE ` + isClaimed, Item: "?"}
 )
 
 // ReleaseTasks postpones those tasks of one claim that have a RetryDelay, and completes the others. It leaves a task that
@@ -91,9 +94,9 @@ func (q Queue) ReleaseTasks(ctx context.Context, tasks []*Task) error {
 	batch.Exec(lockQueue, q.Name)
 	for delay, items := range positions {
 		if delay == 0 {
-			batch.QueryList(nil, deleteTasks, items, q.Name, tasks[0].claimToken)
+			batch.QueryList(nil, deleteTasks, items, q.Name, tasks[0].claimToken, tasks[0].leaseEndMs)
 		} else {
-			batch.QueryList(nil, postponeTasks, items, q.Name, tasks[0].claimToken, time.Now().Add(delay).UnixMilli())
+			batch.QueryList(nil, postponeTasks, items, q.Name, tasks[0].claimToken, tasks[0].leaseEndMs, time.Now().Add(delay).UnixMilli())
 		}
 	}
 	return q.DB.Write(ctx, &batch)
