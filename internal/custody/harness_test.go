@@ -136,8 +136,9 @@ type testReplica struct {
 	url string
 	// stop ends the replica. The service does nothing at its end, so that equals a crash.
 	stop func()
-	// logPath is set by startProcess.
+	// logPath and process are set by startProcess.
 	logPath string
+	process *os.Process
 }
 
 // startReplica runs the service in this process.
@@ -186,7 +187,7 @@ func (w *testWallet) startProcess(location, settings string) *testReplica {
 	command := exec.Command(w.network.Executable, "custody", "--config", configPath)
 	command.Stderr = log
 	require.NoError(w.t, command.Start())
-	w.hasStarted = true
+	w.hasStarted, r.process = true, command.Process
 	r.stop = sync.OnceFunc(func() {
 		assert.NoError(w.t, command.Process.Kill())
 		_ = command.Wait() // It reports the signal.

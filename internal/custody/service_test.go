@@ -17,6 +17,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -74,6 +75,7 @@ func TestService(t *testing.T) {
 	runOnWallet("payments of other programs are recognized", testRecognizesOtherPrograms)
 	runOnWallet("limits hold across replicas", testSharesLimits)
 	runOnWallet("a killed replica is taken over", testTakesOverKilledReplica)
+	runOnWallet("a replica that is paused during a failover keeps the limit", testKeepsLimitAfterPause)
 	runOnWallet("a promoted standby has lost commits", testSurvivesLossyFailover)
 	runOnWallet("kills lose no deposit, sweep or webhook", testDepositsSurviveKills)
 }
@@ -485,4 +487,29 @@ func testSurvivesLossyFailover(t *testing.T, w *testWallet) {
 	expected = append(append(expected, startAll(w, "lost", 40, replicas[1])...), "withdrawal/unfunded/paid", "withdrawal/forgotten/paid")
 	require.ElementsMatch(t, expected, replicas[0].awaitEvents(len(expected)))
 	w.requireReceived(150_140)
+}
+
+func testKeepsLimitAfterPause(t *testing.T, w *testWallet) {
+	primary := custodytest.StartPostgres(t)
+	standby := primary.StartStandby()
+	const settings = "validity = '3s'\nlimits = [{ledger = 'kestrel', denom = 'uusd', per_day = '200000'}]"
+	running, paused := w.startReplica(primary.GetFailoverURL(standby), settings), w.startProcess(primary.GetFailoverURL(standby), settings)
+	awaitReady := func() {
+		require.Eventually(t, func() bool { return paused.getObject("/v1/status")["ready"] == true }, testTimeout, testPollInterval)
+	}
+	awaitReady()
+	standby.AwaitReplication(primary)
+	standby.StopReplication()
+	unfunded := w.buildBody("kestrel", "kestrel", 150_000)
+	paused.startWithdrawal("lost", unfunded)
+	primary.Kill()
+	require.NoError(t, paused.process.Signal(syscall.SIGSTOP))
+	standby.Promote()
+	running.repeatRequest(http.MethodPut, "/v1/withdrawals/later", unfunded)
+	require.NoError(t, paused.process.Signal(syscall.SIGCONT))
+	awaitReady()
+	w.addFunds(w.network.Kestrel, "uusd", 1_000_000)
+	outcomes := []string{paused.awaitOutcome(http.MethodPut, "later", unfunded), paused.awaitOutcome(http.MethodPut, "lost", unfunded)}
+	require.ElementsMatch(t, []string{"paid", "daily_limit_exceeded"}, outcomes)
+	w.requireReceived(150_000)
 }

@@ -71,7 +71,7 @@ func (s *Service) buildCandidates(ctx context.Context, calls []*call[request, *W
 	for index, c := range calls {
 		rows[index] = &Withdrawal{
 			ID: c.input.id, Content: c.input.content, Progress: Progress{State: StatePending}, IsCancelRequested: c.input.content.isEmpty(),
-			acceptTime: time.Now(), owner: &s.replicaID,
+			acceptTime: time.Now(),
 		}
 	}
 	candidates := make([]*candidate, len(calls))
@@ -174,6 +174,9 @@ func (s *Service) tryCandidates(ctx context.Context, current *session, candidate
 	}
 	slices.SortFunc(rows, func(left, right *Withdrawal) int { return strings.Compare(BuildKey(left.ID), BuildKey(right.ID)) })
 	return current.write(func(batch *database.Batch) {
+		for _, row := range rows {
+			row.owner = new(s.replicaID)
+		}
 		totals.writeAdditions(batch, *baselines)
 		batch.QueryList(nil, insertRows, listValues(rows))
 	}, func() {

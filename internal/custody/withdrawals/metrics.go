@@ -39,7 +39,7 @@ func newMetrics(s *Service) *metrics {
 			Name: prefix + "withdrawals_taken_over_total", Help: "Withdrawals that were adopted from a dead replica or an import.",
 		}),
 		restoredCount: factory.NewCounter(prometheus.CounterOpts{
-			Name: prefix + "withdrawals_restored_total", Help: "Withdrawals that the database had lost, and this replica stored again.",
+			Name: prefix + "withdrawals_restored_total", Help: "Withdrawals of this replica that the database had lost.",
 		}),
 		dailyUsed:  newTokenGauge("daily_used", "What today's blocks have paid, plus the pending withdrawals, in base units."),
 		dailyLimit: newTokenGauge("daily_limit", "The limit per day, in base units."),

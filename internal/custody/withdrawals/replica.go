@@ -2,6 +2,7 @@ package withdrawals
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -19,14 +20,15 @@ import (
 // failure of the database ends the session, because a failover may have lost writes of this replica or of another.
 //
 // A new session first restores the rows that the replica still has in memory. It may then sign for them again, but it
-// admits no new withdrawal until it is settled, which means that every transaction that can still execute has its row. Any of
+// admits no new withdrawal until it is settled, which means that no withdrawal without a row can still be paid. Either of
 // these shows that:
 //
-//   - Both ledgers have passed the last height at which a transaction from before the session is valid. A replica confirms
-//     its session between signing and submitting, so no later transaction lacks a row.
-//   - A settled replica has written during the session.
-//   - This replica was settled before, and every other one in the table has written during the session, and so has restored
-//     its rows.
+//   - Every other replica has written during the session, and so has restored its rows and learned of this one. The list of
+//     replicas must be complete, so this needs a settled one among them, or an earlier settled session of this one. A replica
+//     remembers the others, because their rows may be lost too.
+//   - Both ledgers have passed the last height at which a transaction from before the session is valid, and the rows of the
+//     replicas that have not written are deleted. A replica confirms its session between signing and submitting. One whose
+//     row is missing restores nothing: it forgets its withdrawals and takes a new ID, like a new process.
 //
 // A replica that has not written during takeoverHeartbeatCount heartbeats of another loses its rows to that one. This needs no lock and no certainty: if it is
 // alive, both pay the same content under the same payment ID.
@@ -35,7 +37,12 @@ const (
 	heartbeatInterval = 250 * time.Millisecond
 	// takeoverHeartbeatCount counts heartbeats and not time, so that a pause of all replicas causes no takeover.
 	takeoverHeartbeatCount = 12
+	// minPeerChangeCount writes of a peer include one that began after this session, and whose result the peer has received.
+	minPeerChangeCount = 3
 )
+
+// lockReplica makes the next statement see a concurrent deletion of the replica's row.
+const lockReplica = `UPDATE replicas SET sequence = sequence WHERE id = $1`
 
 type session struct {
 	service *Service
@@ -43,24 +50,27 @@ type session struct {
 	ctx       context.Context
 	end       context.CancelCauseFunc
 	isSettled atomic.Bool
+	// hasExpired means that no transaction from before the session is valid.
+	hasExpired atomic.Bool
 	// failureCount is that of the database at the start.
 	failureCount uint64
 	// baselines is the latest result of computeBaselines. It is nil until the session is ready for admissions.
 	baselines atomic.Pointer[amounts[token]]
 	// failure is the latest reason that it is not.
 	failure atomic.Pointer[error]
-	// peers belongs to the heartbeat.
+	// peers belongs to the heartbeat. It is nil before the first.
 	peers map[string]*peer
 }
 
 // peer is what a session has observed of another replica.
 type peer struct {
-	sequence   int64
-	isSettled  bool
-	hasWritten bool
-	// idleCount is the number of heartbeats since sequence changed.
-	idleCount int
+	sequence  int64
+	isSettled bool
+	// changeCount is how often sequence has changed, and idleCount the number of heartbeats since then.
+	changeCount, idleCount int
 }
+
+func (p *peer) hasWritten() bool { return p.changeCount >= minPeerChangeCount }
 
 // CheckReady returns nil if the replica accepts new withdrawals, and otherwise why it does not.
 func (s *Service) CheckReady() error {
@@ -96,9 +106,11 @@ func (n *session) write(addStatements func(*database.Batch), onCommit func()) er
 		return database.ErrUnavailable
 	}
 	var batch database.Batch
+	batch.Exec(lockReplica, s.replicaID)
 	// If the row is missing or behind, the subquery gives NULL, which the column refuses.
 	batch.Exec(`INSERT INTO replicas VALUES ($1, (SELECT sequence + 1 FROM replicas WHERE id = $1 AND sequence = $2), $3)
 		ON CONFLICT (id) DO UPDATE SET sequence = excluded.sequence, is_settled = excluded.is_settled`, s.replicaID, s.sequence, n.isSettled.Load())
+	s.rememberPeers(&batch)
 	if addStatements != nil {
 		addStatements(&batch)
 	}
@@ -115,6 +127,16 @@ func (n *session) write(addStatements func(*database.Batch), onCommit func()) er
 	return nil
 }
 
+// rememberPeers adds the statement that extends knownPeers.
+func (s *Service) rememberPeers(batch *database.Batch) {
+	batch.Query(func(row database.Row) error {
+		var id string
+		err := row.Scan(&id)
+		s.knownPeers[id] = true
+		return err
+	}, `SELECT id FROM replicas WHERE id <> $1`, s.replicaID)
+}
+
 // confirmSession returns nil if the database has the row of every tracked withdrawal.
 func (s *Service) confirmSession() error {
 	current, err := s.getSession()
@@ -128,7 +150,7 @@ func (s *Service) confirmSession() error {
 }
 
 func (s *Service) runSession(ctx context.Context) error {
-	n := &session{service: s, failureCount: s.DB.CountFailures(), peers: make(map[string]*peer)}
+	n := &session{service: s, failureCount: s.DB.CountFailures()}
 	n.ctx, n.end = context.WithCancelCause(ctx)
 	defer n.end(nil)
 	n.setFailure(errors.New("the replica is waiting until earlier transactions have expired, which takes up to a minute after a start"))
@@ -171,8 +193,15 @@ func (s *Service) restoreRows(ctx context.Context) error {
 		return err
 	}
 	if rowCount == 0 {
-		s.hasSettled.Store(false)
+		s.forgetItems(items, stored)
+		items, owned = nil, nil
 	}
+	// The new sequence number exceeds that of any write whose result is unknown. It is NULL if the row was deleted since the read.
+	s.sequence += 2
+	write.Exec(lockReplica, s.replicaID)
+	write.Exec(`INSERT INTO replicas VALUES ($1, CASE WHEN (SELECT count(*) FROM replicas WHERE id = $1) = $3 THEN CAST($2 AS BIGINT) END, FALSE)
+		ON CONFLICT (id) DO UPDATE SET sequence = $2, is_settled = FALSE`, s.replicaID, s.sequence, rowCount)
+	s.rememberPeers(&write)
 	for _, item := range items {
 		row := stored[item.key]
 		switch {
@@ -191,9 +220,6 @@ func (s *Service) restoreRows(ctx context.Context) error {
 	}
 	totals.writeAdditions(&write, nil)
 	write.QueryList(nil, insertRows, listValues(lost))
-	// The new sequence number exceeds that of any write whose result is unknown.
-	s.sequence += 2
-	write.Exec(`INSERT INTO replicas VALUES ($1, $2, FALSE) ON CONFLICT (id) DO UPDATE SET sequence = $2, is_settled = FALSE`, s.replicaID, s.sequence)
 	if err := s.DB.Write(ctx, &write); err != nil {
 		return err
 	}
@@ -204,6 +230,20 @@ func (s *Service) restoreRows(ctx context.Context) error {
 	s.tracker.markAllChanged()
 	s.adoptRows(owned)
 	return nil
+}
+
+// forgetItems makes the replica a new one. The others may have admitted withdrawals without counting its lost rows, so only
+// another request can admit those again. They keep waiting for the old ID, whose transactions may still be valid.
+func (s *Service) forgetItems(items []*item, stored map[string]*Withdrawal) {
+	for _, item := range items {
+		s.tracker.removeItem(item)
+	}
+	if lostCount := len(items) - len(stored); lostCount > 0 {
+		s.metrics.restoredCount.Add(float64(lostCount))
+		s.Logger.Warn("the database has lost withdrawals, whose requests the backend must repeat", "count", lostCount)
+	}
+	s.replicaID = rand.Text()
+	s.hasSettled.Store(false)
 }
 
 // adoptRows tracks those of rows that are not tracked yet.
@@ -231,14 +271,15 @@ func (n *session) sendHeartbeat() error {
 	var adopted []*Withdrawal
 	var cancelledKeys []string
 	observed := make(map[string]*peer)
+	settlesByExpiry := n.hasExpired.Load() && n.peers != nil && !n.isSettled.Load()
 	return n.write(func(batch *database.Batch) {
 		const takeOver = `UPDATE withdrawals SET owner = $1 WHERE owner = $2 RETURNING ` + withdrawalColumns
 		for id, p := range n.peers {
-			if p.idleCount < takeoverHeartbeatCount {
+			if p.idleCount < takeoverHeartbeatCount && (!settlesByExpiry || p.changeCount > 0) {
 				continue
 			}
 			// An unsettled replica leaves the row, which tells the others that its transactions may lack theirs.
-			if n.isSettled.Load() {
+			if n.isSettled.Load() || settlesByExpiry {
 				batch.Exec(`DELETE FROM replicas WHERE id = $1`, id)
 			}
 			batch.Query(collectRows(&adopted), takeOver, s.replicaID, id)
@@ -266,23 +307,37 @@ func (n *session) sendHeartbeat() error {
 				s.payers[item.accepted.Ledger].cancelItem(item)
 			}
 		}
+		if settlesByExpiry {
+			n.markSettled()
+		}
 		n.recordPeers(observed)
 	})
 }
 
 // recordPeers takes the current rows of the other replicas, and settles the session if they show that it may.
 func (n *session) recordPeers(observed map[string]*peer) {
+	s := n.service
 	haveAllWritten, hasSettledPeer := true, false
 	for id, p := range observed {
 		if previous := n.peers[id]; previous != nil && previous.sequence == p.sequence {
-			p.idleCount, p.hasWritten = previous.idleCount+1, previous.hasWritten
-		} else {
-			p.hasWritten = previous != nil
+			p.changeCount, p.idleCount = previous.changeCount, previous.idleCount+1
+		} else if previous != nil {
+			p.changeCount = previous.changeCount + 1
 		}
-		haveAllWritten = haveAllWritten && p.hasWritten
-		hasSettledPeer = hasSettledPeer || (p.hasWritten && p.isSettled)
+		haveAllWritten = haveAllWritten && p.hasWritten()
+		hasSettledPeer = hasSettledPeer || (p.hasWritten() && p.isSettled)
 	}
-	if n.peers = observed; hasSettledPeer || (haveAllWritten && n.service.hasSettled.Load()) {
+	n.peers = observed
+	isListComplete := s.hasSettled.Load()
+	for id := range s.knownPeers {
+		if observed[id] != nil {
+			continue
+		}
+		if isListComplete = false; n.isSettled.Load() {
+			delete(s.knownPeers, id)
+		}
+	}
+	if haveAllWritten && (hasSettledPeer || isListComplete) {
 		n.markSettled()
 	}
 }
@@ -292,7 +347,7 @@ func (n *session) markSettled() {
 	n.service.hasSettled.Store(true)
 }
 
-// awaitExpiry settles the session once no transaction from before its start is valid.
+// awaitExpiry sets hasExpired, unless the session settles without that.
 func (n *session) awaitExpiry() error {
 	s := n.service
 	if !s.policy.needsSettling() || (s.IsNewKey && !s.hasUsedNewKey.Swap(true)) {
@@ -317,9 +372,7 @@ func (n *session) awaitExpiry() error {
 			}
 			hasExpired = hasExpired && tip.Height() >= expiryHeights[ledgerID]
 		}
-		if hasExpired {
-			n.markSettled()
-		}
+		n.hasExpired.Store(hasExpired)
 		return hasExpired, nil
 	})
 }

@@ -19,7 +19,6 @@ import (
 	"cmp"
 	"context"
 	"crypto"
-	"crypto/rand"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -61,11 +60,13 @@ type Service struct {
 	admissions     *batcher[request, *Withdrawal]
 	lookups, reads *batcher[string, *Withdrawal]
 
-	// replicaID is new for each process.
-	replicaID string
-	// writeMutex orders the replica's writes, and guards sequence, which counts them.
+	// writeMutex orders the replica's writes, and guards the next three fields.
 	writeMutex sync.Mutex
-	sequence   int64
+	// replicaID is chosen by the first session, and sequence counts its writes.
+	replicaID string
+	sequence  int64
+	// knownPeers has the IDs of the other replicas that this one has seen, until a settled session finds them deleted.
+	knownPeers map[string]bool
 	// session is the latest one, or nil.
 	session atomic.Pointer[session]
 	// hasSettled means that a session has settled, and that the replica's row has existed ever since.
@@ -81,7 +82,7 @@ func New(options Options) (*Service, error) {
 		return nil, err
 	}
 	options.Config.Validity.Duration = cmp.Or(options.Config.Validity.Duration, defaultValidity)
-	s := &Service{Options: options, hotAddress: publicKey.Address(), replicaID: rand.Text(), payers: make(map[string]*payer)}
+	s := &Service{Options: options, hotAddress: publicKey.Address(), knownPeers: make(map[string]bool), payers: make(map[string]*payer)}
 	if s.policy, err = newPolicy(options.Config, options.Client); err != nil {
 		return nil, err
 	}
