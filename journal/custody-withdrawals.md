@@ -29,6 +29,9 @@ Only the options with numbers were built. The others were rejected by reasoning.
 - A takeover after 3 s of wall time would make two replicas take over each other after a pause of their host. It now counts heartbeats.
 - `GenesisVersion` is a header version, and is 2 on a new network too. Only the state shows whether payments without IDs can exist.
 - Each baseline looked up every pending withdrawal, which is up to 36,000 per replica every 5 s. It now does that only for few rows or near the limit. That change was not measured by itself.
+- An independent tester (a model) paid 160,000 under a daily limit of 100,000. A replica was paused during a failover, the other waited for the expiry and accepted the whole limit, and the first then stored its
+  lost rows again. The expiry bounds transactions, but not the rows in another process's memory. Settling by expiry now deletes the silent replica's row, and a replica without its row forgets its withdrawals.
+- A replica whose registration was lost in a failover was unknown to the others, so they did not wait for it. Each replica now remembers the others, and a new one is ready only once all have seen it.
 
 With the wait for expiry removed, the test of a forgotten transaction fails. With the blocks' payments ignored, that test and those of the lost database and of the failover fail.
 
@@ -43,8 +46,3 @@ With the wait for expiry removed, the test of a forgotten transaction fails. Wit
 | The same | One replica killed | 10.63 / 19.69 | 17.68 / 22.00 |
 | Load average 70 to 210, before the cheaper baseline | Failover that loses 1 s | 12.00 / 16.99 | 24.97 / 35.24 |
 | Load average 90 to 360 | Failover that loses 1 s | | 13.65 / 24.09 |
-
-## Open
-
-A replica whose first commit is lost in a failover is unknown to the others, so they do not wait for it. `docs/custody.md` states the consequence. Waiting for the expiry after every failure would close
-that case, but adds up to 36 s to a failover.
