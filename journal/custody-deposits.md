@@ -23,13 +23,20 @@ therefore inserts a request, and a scan removes only the requests that it has re
 
 Following the tip, rescanning, catching up and the ranges that release 0.3.0 left unread are one mechanism: a set of pending heights.
 
-A restore can lose a registration and no event. The cursor then shows nothing, so the status has the number of addresses, and the guide has backends compare it.
+A restore can lose a registration and no event. The cursor then shows nothing. The first guide had backends compare their number of addresses with the service's. An independent tester (a model)
+lost a deposit that way: a lost address was registered again without its start height, so the numbers were equal. Backends now repeat all registrations unconditionally.
 
 ## Sweeps
 
 "The sender is a registered address" does not identify a sweep, because a restored database may have the hot wallet and lack the sender. The memo has a MAC instead. Payment IDs were not
 used: they double the fee and stay in the ledger forever, and a repeated sweep is harmless. A repeated sweep to the cold address is not, so that one has an account sequence.
 A first draft signed one sweep per denom with consecutive numbers. The second could then follow another replica's sweep of the same denom, so each pass signs one.
+
+## PostgreSQL's cached plans
+
+The first full benchmark on PostgreSQL failed with a timeout in a bulk registration. The server had planned `ledger = $1 AND address IN (...)` for the empty table with only the first column of the key
+`(ledger, address)`, and kept that plan: 14 million rows were fetched while the first 30,000 addresses were registered. The first guess, a sequential scan, occurs only after an `ANALYZE` of a small table. The listed column is now the
+first of each such key, and each batch disables sequential scans. `TestPlansOfEmptyTablesReadFewRows` counts the rows: 62 per address and 323 per task before, and 1 and 14 after.
 
 ## The import
 

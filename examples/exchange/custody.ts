@@ -5,8 +5,8 @@ import { setTimeout as sleep } from "node:timers/promises";
 export interface Registration {
   ledger: string;
   customer_id: string;
-  address?: string;
-  start_height?: number;
+  address: string;
+  start_height: number;
 }
 
 export interface Payment {
@@ -40,12 +40,8 @@ const REQUEST_TIMEOUT_MS = 70_000;
 export class Custody {
   constructor(private readonly url: string, private readonly token: string) {}
 
-  async registerAddresses(addresses: Registration[]) {
-    return (await this.call<{ addresses: Required<Registration>[] }>("POST", "/v1/addresses/bulk", { addresses })).addresses;
-  }
-
-  async countAddresses() {
-    return (await this.call<{ customer_address_count: number }>("GET", "/v1/deposits/status")).customer_address_count;
+  async registerAddresses(addresses: (Registration | Pick<Registration, "ledger" | "customer_id">)[]) {
+    return (await this.call<{ addresses: Registration[] }>("POST", "/v1/addresses/bulk", { addresses })).addresses;
   }
 
   readEvents(cursor: string) {

@@ -1,13 +1,13 @@
 // An exchange's backend on the custody service. Either of the two may be killed at any time, and the service's database may
 // be restored or lost. Three rules keep the books right:
 //
-//  1. Store an intent before its request, and repeat the request until its result is stored.
+//  1. Store a withdrawal before its request, and repeat the request until its final state is stored.
 //  2. Store a page's credits together with its cursor, and skip an event whose ID is known.
-//  3. Repeat the registrations, with their stored start heights, when the service has fewer than the books.
+//  3. Store an address before showing it, and keep repeating all registrations with their stored start heights.
 
 import { isDeepStrictEqual } from "node:util";
 import type { Books, Order } from "./books.ts";
-import { type Custody, type Payment, RefusalError, type Registration } from "./custody.ts";
+import { type Custody, type Payment, RefusalError } from "./custody.ts";
 
 const MAX_BULK_LENGTH = 10_000;
 /** The statuses of a malformed withdrawal, and of one that exceeds a limit. */
@@ -19,11 +19,10 @@ export class Exchange {
   async getDepositAddress(customer: string, ledger: string) {
     let registration = this.books.registrations.find((known) => known.customer_id === customer && known.ledger === ledger);
     if (registration === undefined) {
-      registration = { ledger, customer_id: customer };
+      [registration] = await this.custody.registerAddresses([{ ledger, customer_id: customer }]);
       this.books.registrations.push(registration);
       this.books.save();
     }
-    if (registration.address === undefined) await this.completeRegistration(registration);
     return registration.address;
   }
 
@@ -43,26 +42,13 @@ export class Exchange {
 
   /** A real backend runs these steps in a loop. */
   async synchronize() {
-    await this.restoreRegistrations();
+    await this.repeatRegistrations();
     for (const order of this.books.orders.filter(({ isFinal }) => !isFinal)) await this.advanceOrder(order);
     await this.creditDeposits();
   }
 
-  private async completeRegistration(registration: Registration) {
-    try {
-      Object.assign(registration, ...(await this.custody.registerAddresses([registration])));
-    } catch (error) {
-      // The address of a refused registration was never shown to anyone.
-      this.books.registrations = this.books.registrations.filter((other) => other !== registration);
-      throw error;
-    } finally {
-      this.books.save();
-    }
-  }
-
-  private async restoreRegistrations() {
-    for (const registration of this.books.registrations.filter(({ address }) => address === undefined)) await this.completeRegistration(registration);
-    if ((await this.custody.countAddresses()) >= this.books.registrations.length) return;
+  /** Nothing shows that a restore has lost an address. A repetition changes nothing otherwise. */
+  private async repeatRegistrations() {
     for (let start = 0; start < this.books.registrations.length; start += MAX_BULK_LENGTH) {
       await this.custody.registerAddresses(this.books.registrations.slice(start, start + MAX_BULK_LENGTH));
     }

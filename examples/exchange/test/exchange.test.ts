@@ -83,6 +83,8 @@ await test("the example exchange on a devnet", { timeout: 300_000 }, async (cont
     for (const name of readdirSync(serviceDirectory).filter((name) => name.startsWith("custody.db"))) rmSync(join(serviceDirectory, name));
     await deposit(70);
     await startService();
+    // This gives the lost address a start height after its deposit.
+    await new Custody(url, getToken()).registerAddresses([{ ledger: "kestrel", customer_id: "__proto__" }]);
     await synchronizeUntil(({ credits }) => credits.some(({ amount }) => amount === "70"));
     const env = { ...process.env, PROOFRELAY_CUSTODY_URL: url, PROOFRELAY_CUSTODY_TOKEN: getToken(), EXCHANGE_BOOKS: booksPath };
     const program = ["--import", "tsx", "examples/exchange/main.ts", "balance", "__proto__", "kestrel", "uusd"];

@@ -101,7 +101,7 @@ func (s *Scanner) selectEvents(ctx context.Context, chunk []blockDeposit) (repor
 
 func (s *Scanner) isSweep(deposit *client.Deposit) bool {
 	coldAddress, hasColdAddress := s.service.ColdAddresses[s.ledger.ID()]
-	isToCold := hasColdAddress && deposit.Receiver == coldAddress && deposit.Sender == s.service.HotAddress && deposit.Memo == SweepMemo
+	isToCold := hasColdAddress && deposit.Receiver == coldAddress && deposit.Sender == s.service.HotAddress && deposit.Memo == FormatColdMemo(coldAddress)
 	return deposit.Kind == protocol.OperationSend && (isToCold || s.service.Seed.isSweep(deposit))
 }
 

@@ -16,10 +16,16 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// SweepMemo is the memo of a sweep to a cold address, and the start of that of a sweep to the hot wallet.
-const SweepMemo = "custody sweep"
+const (
+	sweepMemoPrefix = "custody sweep"
+	sweepTagSize    = 12
+)
 
-const sweepTagSize = 12
+// FormatColdMemo returns the memo of a sweep from the hot wallet to coldAddress. Its tag keeps a withdrawal from having it by accident.
+func FormatColdMemo(coldAddress protocol.Address) string {
+	digest := sha256.Sum256(coldAddress[:])
+	return sweepMemoPrefix + " " + hex.EncodeToString(digest[:sweepTagSize])
+}
 
 // Seed is the secret from which the key of every derived deposit address follows.
 type Seed struct{ key protocol.PrivateKey }
@@ -46,13 +52,13 @@ func (s *Seed) DeriveKey(customerID string) protocol.PrivateKey {
 func (s *Seed) FormatSweepMemo(sender, receiver protocol.Address) string {
 	secret := s.key.Seed()
 	mac := hmac.New(sha256.New, secret[:])
-	mac.Write(slices.Concat([]byte(SweepMemo), sender[:], receiver[:]))
-	return SweepMemo + " " + hex.EncodeToString(mac.Sum(nil)[:sweepTagSize])
+	mac.Write(slices.Concat([]byte(sweepMemoPrefix), sender[:], receiver[:]))
+	return sweepMemoPrefix + " " + hex.EncodeToString(mac.Sum(nil)[:sweepTagSize])
 }
 
 // isSweep accepts a nil s.
 func (s *Seed) isSweep(send *client.Deposit) bool {
-	return s != nil && strings.HasPrefix(send.Memo, SweepMemo) && send.Memo == s.FormatSweepMemo(send.Sender, send.Receiver)
+	return s != nil && strings.HasPrefix(send.Memo, sweepMemoPrefix) && send.Memo == s.FormatSweepMemo(send.Sender, send.Receiver)
 }
 
 // BindSeed stores the first seed of a database, and refuses any other afterwards, also a nil one.

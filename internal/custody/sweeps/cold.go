@@ -3,6 +3,7 @@ package sweeps
 import (
 	"context"
 
+	"github.com/proofrelay/proofrelay/internal/custody/deposits"
 	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -45,7 +46,7 @@ func (s *Sweeper) signExcess(ctx context.Context) ([]protocol.SignedTransaction,
 		excess, hasExcess := balances.GetAmount(denom).Sub(retained)
 		request, ok := s.buildRequest(protocol.Coin{Denom: denom, Amount: excess}, prices[denom], s.ColdAddress)
 		if isInRange && hasExcess && ok {
-			request.Sequence = &sequence
+			request.Sequence, request.Memo = &sequence, deposits.FormatColdMemo(s.ColdAddress)
 			transaction, err := s.Ledger.SignSendWith(ctx, s.HotSigner, request)
 			return []protocol.SignedTransaction{transaction}, err
 		}

@@ -207,7 +207,7 @@ func (s *Sweeper) buildRequest(coin protocol.Coin, p price, receiver protocol.Ad
 	amount, ok := coin.Amount.Sub(p.fee)
 	return client.PaymentRequest{
 		Receiver: protocol.FormatAddress(s.Ledger.ID(), receiver), Denom: coin.Denom, Amount: amount, Fee: p.fee,
-		Memo: deposits.SweepMemo, Validity: min(s.getBlocksDuration(validityBlocks), protocol.MaxValidity),
+		Validity: min(s.getBlocksDuration(validityBlocks), protocol.MaxValidity),
 	}, ok && !amount.IsZero() && coin.Amount.Cmp(p.minAmount) >= 0
 }
 
