@@ -341,8 +341,8 @@ type WalletResponse struct {
 	// With headers=slots, the wallet keeps 8 header slots for the connection. It first stores these headers, also if it
 	// has cancelled the request. A header in the response may then be one byte, the index of its slot. That applies to
 	// LedgerTip.header, GetBalancesResponse.header, WaitEvidence.header, and `header` and `outcome_header` inside
-	// WatchTransactionResponse.proof. The parameters in GetTipsResponse.tips use the slots in the same way. Such a wallet
-	// verifies proofs, so GetBalancesResponse.balances is empty.
+	// WatchTransactionResponse.proof. In GetTipsResponse.tips, `parameters` and `next_validators_hash` use the slots in the
+	// same way. Such a wallet verifies proofs, so GetBalancesResponse.balances is empty.
 	Headers       []*HeaderSlot `protobuf:"bytes,8,rep,name=headers,proto3" json:"headers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -21,6 +21,7 @@ func (s *headerSlots) expandResponse(response *proofrelayv1.WalletResponse) erro
 	for _, tip := range response.GetTips().GetTips() {
 		s.expandHeader(&tip.Header)
 		s.expandHeader(&tip.Parameters)
+		s.expandHeader(&tip.NextValidatorsHash)
 	}
 	if balances := response.GetBalances(); balances != nil {
 		s.expandHeader(&balances.Header)

@@ -17,8 +17,8 @@ const slotCount = 8
 var digestSeed = maphash.MakeSeed()
 
 // headerSlots mirrors the headers that a wallet has stored, so that each crosses the connection once. It keeps only their
-// digests, and replaces the least recently used. The ledgers' parameters use slots too. A response names at most four
-// slots, so it never replaces one of those. The responses must be sent in the order in which they pass compactResponse.
+// digests, and replaces the least recently used. The parameters and validator hashes of tips use slots too. A response names
+// at most six slots, so it never replaces one of those. The responses must be sent in the order in which they pass compactResponse.
 type headerSlots struct {
 	digests [slotCount]uint64
 	// useTimes has the value of useCount at each slot's last use, or 0 for an empty slot.
@@ -26,7 +26,7 @@ type headerSlots struct {
 	useCount uint64
 }
 
-// compactResponse replaces the headers and parameters of response and of proof, which may be nil, by the indexes of their
+// compactResponse replaces those fields of response and of proof, which may be nil, by the indexes of their
 // slots, and removes unproven balances. It modifies the messages that hold them, but no byte slice, and copies the tips,
 // which sockets share.
 func (h *headerSlots) compactResponse(response *proofrelayv1.WalletResponse, proof *lightclient.TransferProof) {
@@ -52,6 +52,7 @@ func (h *headerSlots) compactTips(response *proofrelayv1.WalletResponse, shared 
 		tip = proto.CloneOf(tip)
 		h.replaceHeader(response, &tip.Header)
 		h.replaceHeader(response, &tip.Parameters)
+		h.replaceHeader(response, &tip.NextValidatorsHash)
 		compacted.Tips = append(compacted.Tips, tip)
 	}
 	return compacted

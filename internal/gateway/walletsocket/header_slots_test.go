@@ -12,7 +12,7 @@ import (
 func TestParametersCrossAConnectionOnceAndSharedTipsStayWhole(t *testing.T) {
 	parameters := []byte("parameters")
 	shared := &proofrelayv1.GetTipsResponse{
-		Tips:          []*proofrelayv1.LedgerTip{{Parameters: parameters}},
+		Tips:          []*proofrelayv1.LedgerTip{{Parameters: parameters, NextValidatorsHash: []byte("hash")}},
 		Confirmations: []*proofrelayv1.OperatorConfirmation{{TimeMs: 1}},
 		Receipt:       &proofrelayv1.SubmissionReceipt{Path: []byte("path")},
 		HaltedTips:    []*proofrelayv1.LedgerTip{{Parameters: parameters}},
@@ -20,8 +20,9 @@ func TestParametersCrossAConnectionOnceAndSharedTipsStayWhole(t *testing.T) {
 	require.Equal(t, 4, shared.ProtoReflect().Descriptor().Fields().Len(), "compactTips must copy each field")
 	expected := proto.CloneOf(shared)
 	expected.Tips[0].Parameters = []byte{0}
+	expected.Tips[0].NextValidatorsHash = []byte{1}
 	var slots headerSlots
-	for _, expectedSlotCount := range []int{1, 0} {
+	for _, expectedSlotCount := range []int{2, 0} {
 		response := &proofrelayv1.WalletResponse{Response: &proofrelayv1.WalletResponse_Tips{Tips: shared}}
 		slots.compactResponse(response, nil)
 		require.Len(t, response.GetHeaders(), expectedSlotCount)

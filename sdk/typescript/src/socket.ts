@@ -147,7 +147,7 @@ export class WalletSocket {
     update[HEADER_SLOTS] = this.#headerSlots;
     for (const holder of [...parseList(parseFields(response.tips).tips, 2), response.balances, update.evidence]) {
       const fields = parseFields(holder);
-      for (const name of ["header", "parameters"]) {
+      for (const name of ["header", "parameters", "nextValidatorsHash"]) {
         const value = fields[name];
         // One byte takes four characters. An index of an empty slot stays, and fails to decode.
         if (typeof value === "string" && value.length === 4) fields[name] = this.#headerSlots[parseBytes(value)[0]] ?? value;
