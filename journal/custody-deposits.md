@@ -42,3 +42,17 @@ first of each such key, and each batch disables sequential scans. `TestPlansOfEm
 
 It is a section of the configuration and no command, so that the loss of the new database repeats it. Otherwise a backend would register the hot wallet again, and get the imported sums as deposits.
 The old program compared IDs exactly, and the service equates spellings. Refusing such a database would leave its operator without any program that pays, so the later ID becomes an event.
+
+## Speed
+
+The machine was shared, with a load average of 70 to 230 on 20 cores, so these times are upper bounds and each is one run. `docs/custody-deposits.md` has the latest results.
+
+| `BenchmarkCommitBlock`, 36,000 deposits, all three at once | Embedded | PostgreSQL |
+|---|---|---|
+| One goroutine, and a subquery for each row's position | 2.11 s | 1.75 s |
+| Lookups and encoding on several cores, and one subquery per statement (kept; not measured apart) | 1.95 s | 1.24 s |
+| That, with 32 rows per statement instead of 64 (not kept) | 1.91 s | 1.29 s |
+
+On Kestrel, the highest latency of an event was 0.67 s with the first version and 0.38 s with the second. On Osprey, **the target of 1 s is missed**: 3.2 s on PostgreSQL and 4.6 s on the embedded database.
+Inserting a block's rows alone takes 0.6 s of CPU time there. One row per block would remove most of that, but deduplication and the queues need a row per event, so it was not built. Committing a block in parts would not
+help its last event, and a failover between two parts could lose the first.
