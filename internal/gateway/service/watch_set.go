@@ -59,7 +59,8 @@ func (g *Gateway) Run(ctx context.Context) {
 	}
 	for poll.Sleep(ctx, progressCheckInterval) == nil {
 		g.batchProofs.removeObsolete()
-		g.releaseQueue.SampleCongestion()
+		g.releaseQueue.SampleDelay()
+		g.capacity.SetLinkLimit(g.releaseQueue.GetWatchLimit())
 		for watches := range slices.Chunk(g.watches.listWatches(), progressChunkLength) {
 			g.checkWatches(watches)
 		}
