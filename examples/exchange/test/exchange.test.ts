@@ -1,6 +1,5 @@
 import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
-import { once } from "node:events";
 import { readdirSync, rmSync } from "node:fs";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
@@ -15,18 +14,18 @@ import { Exchange } from "../exchange.ts";
 await test("the example exchange on a devnet", { timeout: 300_000 }, async (context) => {
   let stopService = () => Promise.resolve();
   context.after(() => stopService());
-  const { directory, runCommand, readFile } = await startDevnet(context, "--validators 1 --relayers 1 --gateways 0 --block-intervals 300ms,500ms");
+  const { directory, binary, runCommand, readFile } = await startDevnet(context, "--validators 1 --relayers 1 --gateways 0 --block-intervals 300ms,500ms");
   const serviceDirectory = join(directory, "devnet/custody");
   const booksPath = join(directory, "books.json");
   let url = "";
   const getToken = () => readFile("devnet/custody/token").toString().trim();
 
   async function startService() {
-    const service = spawn(join(directory, "proofrelay"), ["custody", "--devnet", "devnet", "--listen", "127.0.0.1:0"], {
+    const service = spawn(binary, ["custody", "--devnet", "devnet", "--listen", "127.0.0.1:0"], {
       cwd: directory,
       stdio: ["ignore", "ignore", "pipe"],
     });
-    const exit = once(service, "exit");
+    const exit = new Promise((resolve) => service.on("close", resolve));
     stopService = async () => {
       service.kill("SIGKILL");
       await exit;
@@ -38,7 +37,7 @@ await test("the example exchange on a devnet", { timeout: 300_000 }, async (cont
         const match = /(http:\S+)\/v1\/balances/.exec(line);
         if (match !== null) resolve(match[1]);
       });
-      service.on("close", () => reject(new Error(`the service has stopped:\n${log}`)));
+      service.on("error", reject).on("close", () => reject(new Error(`the service has stopped:\n${log}`)));
     });
   }
 

@@ -30,7 +30,7 @@ export async function startDevnet(context: TestContext, flags: string | { genesi
   }
   const command = typeof flags === "string" ? `devnet up --json --base-port 0 ${flags}` : "devnet status --json";
   const devnet = JSON.parse(await runCommand(command)) as { processes: { name: string; pid: number }[] };
-  return { directory, processes: devnet.processes, runProgram, runCommand, readFile, writeFile };
+  return { directory, binary, processes: devnet.processes, runProgram, runCommand, readFile, writeFile };
 }
 
 export async function createProject(context: TestContext, devnetFlags: string) {
