@@ -32,6 +32,7 @@ Only the options with numbers were built. The others were rejected by reasoning.
 - An independent tester (a model) paid 160,000 under a daily limit of 100,000. A replica was paused during a failover, the other waited for the expiry and accepted the whole limit, and the first then stored its
   lost rows again. The expiry bounds transactions, but not the rows in another process's memory. Settling by expiry now deletes the silent replica's row, and a replica without its row forgets its withdrawals.
 - A replica whose registration was lost in a failover was unknown to the others, so they did not wait for it. Each replica now remembers the others, and a new one is ready only once all have seen it.
+- The same tester then paid 190,000 by restoring a backup whose pending rows had been admitted before the day's other payments. Checking only at admission was the cause of both. A replica now also checks each row that it adopts.
 
 With the wait for expiry removed, the test of a forgotten transaction fails. With the blocks' payments ignored, that test and those of the lost database and of the failover fail.
 
@@ -46,3 +47,8 @@ With the wait for expiry removed, the test of a forgotten transaction fails. Wit
 | The same | One replica killed | 10.63 / 19.69 | 17.68 / 22.00 |
 | Load average 70 to 210, before the cheaper baseline | Failover that loses 1 s | 12.00 / 16.99 | 24.97 / 35.24 |
 | Load average 90 to 360 | Failover that loses 1 s | | 13.65 / 24.09 |
+| 12 cores of their own, 36 s | None | | 8.69 / 14.13 |
+| The same | One replica killed | | 8.89 / 14.14 |
+| The same | Failover that loses 1 s | | 8.74 / 14.19 |
+
+All runs preceded the check of adopted rows. The slowest withdrawal of the last three runs took 14.5, 21.7 and 20.1 s.

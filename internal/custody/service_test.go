@@ -71,6 +71,7 @@ func TestService(t *testing.T) {
 	runOnWallet("a bad request changes nothing", testRefusesBadRequests)
 	runOnWallet("every route matches the OpenAPI document", testMatchesDescription)
 	runOnWallet("a lost database changes no answer", testSurvivesLostDatabase)
+	runOnWallet("the pending rows of an old backup keep the limit", testKeepsLimitAfterLateRestore)
 	runOnWallet("a forgotten transaction binds its ID and counts", testWaitsForForgottenTransaction)
 	runOnWallet("payments of other programs are recognized", testRecognizesOtherPrograms)
 	runOnWallet("limits hold across replicas", testSharesLimits)
@@ -512,4 +513,20 @@ func testKeepsLimitAfterPause(t *testing.T, w *testWallet) {
 	outcomes := []string{paused.awaitOutcome(http.MethodPut, "later", unfunded), paused.awaitOutcome(http.MethodPut, "lost", unfunded)}
 	require.ElementsMatch(t, []string{"paid", "daily_limit_exceeded"}, outcomes)
 	w.requireReceived(150_000)
+}
+
+func testKeepsLimitAfterLateRestore(t *testing.T, w *testWallet) {
+	const settings = "ledgers = ['kestrel']\nvalidity = '2s'\nlimits = [{ledger = 'kestrel', denom = 'uusd', per_day = '300000'}]"
+	r := w.startReplica("backup.db", settings)
+	for _, id := range []string{"first", "second"} {
+		r.startWithdrawal(id, w.buildBody("kestrel", "kestrel", 150_000))
+	}
+	r.stop()
+	w.payDirectly(w.key, w.network.Kestrel, client.PaymentRequest{ID: "later", Receiver: w.formatReceiver("kestrel"), Denom: "uusd", Amount: protocol.NewAmount(1)})
+	w.addFunds(w.network.Kestrel, "uusd", 1_000_000)
+	r = w.startReplica("backup.db", settings)
+	r.awaitField("second", "waiting_reason", "daily_limit_exceeded")
+	r.awaitField("first", "state", "paid")
+	require.Equal(t, "cancelled", r.awaitOutcome(http.MethodDelete, "second", ""))
+	w.requireReceived(150_001)
 }

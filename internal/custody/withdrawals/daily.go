@@ -28,6 +28,9 @@ import (
 // bound of the sum at any later time. Admissions of all replicas raise that counter, by a statement that fails if the bound would
 // exceed the limit. They therefore conflict only near the limit.
 //
+// An old copy of the database can bring back pending rows that break the invariant. A baseline therefore also lists the pending rows
+// that do not fit after the older ones, and a replica signs no adopted row that is on that list.
+//
 // SQL has no 256-bit arithmetic in both databases. A counter therefore counts in units of 2^shift, rounded up, where shift is the
 // lowest that gives the limit at most counterLimitBits bits. The next baseline removes the rounding error.
 
@@ -128,11 +131,12 @@ func (t acceptedTotals) reserveAmount(baselines amounts[token], content Content)
 	return nil
 }
 
-// computeBaselines returns, for each token with a daily limit, the sum of the invariant minus the counter.
-func (s *Service) computeBaselines(ctx context.Context) (amounts[token], error) {
+// computeBaselines returns, for each token with a daily limit, the sum of the invariant minus the counter. It adds the keys of
+// the pending rows that do not fit to excessKeys.
+func (s *Service) computeBaselines(ctx context.Context, excessKeys map[string]bool) (amounts[token], error) {
 	baselines := make(amounts[token])
 	for _, ledger := range s.policy.dailyLedgers {
-		used, counters, err := s.computeUsedAmounts(ctx, ledger)
+		used, counters, err := s.computeUsedAmounts(ctx, ledger, excessKeys)
 		if err != nil {
 			return nil, fmt.Errorf("compute today's total of ledger %s: %w", ledger.ID(), err)
 		}
@@ -147,7 +151,9 @@ func (s *Service) computeBaselines(ctx context.Context) (amounts[token], error) 
 }
 
 // computeUsedAmounts returns the sum of the invariant by denom, and the counters of the same snapshot.
-func (s *Service) computeUsedAmounts(ctx context.Context, ledger *client.Ledger) (used amounts[string], counters amounts[token], _ error) {
+func (s *Service) computeUsedAmounts(
+	ctx context.Context, ledger *client.Ledger, excessKeys map[string]bool,
+) (used amounts[string], counters amounts[token], _ error) {
 	// The tip precedes the snapshot, so its blocks have no withdrawal that the counters gain later.
 	tip, err := ledger.GetTip(ctx)
 	if err != nil {
@@ -174,6 +180,10 @@ func (s *Service) computeUsedAmounts(ctx context.Context, ledger *client.Ledger)
 	if err := s.advanceSpending(ctx, ledger, &spending, tip.Height(), tip.CommitTime()); err != nil {
 		return nil, nil, err
 	}
+	payable := maps.Clone(spending.Totals)
+	slices.SortFunc(pending, func(left, right *Withdrawal) int {
+		return cmp.Or(left.acceptTime.Compare(right.acceptTime), cmp.Compare(left.ID, right.ID))
+	})
 	for _, row := range pending {
 		spending.Totals.addAmount(row.Denom, convertAmount(row.Amount))
 	}
@@ -191,11 +201,29 @@ func (s *Service) computeUsedAmounts(ctx context.Context, ledger *client.Ledger)
 	// An ID that stays undetermined counts as pending, so the error is not needed.
 	statuses, _ := ledger.FindPayments(ctx, s.hotAddress, ids)
 	for index, status := range statuses {
+		row, amount := pending[index], convertAmount(pending[index].Amount)
 		if status != nil && status.Included.Height != 0 && status.Included.Height <= spending.Height {
-			spending.Totals.addAmount(pending[index].Denom, new(big.Int).Neg(convertAmount(pending[index].Amount)))
+			spending.Totals.addAmount(row.Denom, amount.Neg(amount))
+		} else if amount.Add(amount, payable.getTotal(row.Denom)).Cmp(convertAmount(*s.policy.getDailyLimit(row.Content))) > 0 {
+			excessKeys[BuildKey(row.ID)] = true
+		} else {
+			payable[row.Denom] = amount
 		}
 	}
 	return spending.Totals, totals.stored, ctx.Err()
+}
+
+// checkAdoptedAmount fails while the daily limit may not cover an item that this replica has not admitted itself.
+func (s *Service) checkAdoptedAmount(i *item) error {
+	limit := s.policy.getDailyLimit(i.accepted.Content)
+	if limit == nil {
+		return nil
+	}
+	current, err := s.getReadySession()
+	if err == nil && (*current.excessKeys.Load())[i.key] {
+		err = fmt.Errorf("daily_limit_exceeded: today's payments and older withdrawals leave too little of the limit of %s per day", limit)
+	}
+	return err
 }
 
 // dailySpending is what the hot wallet has paid in the blocks of Day up to Height. Any replica's value is correct, however old.

@@ -42,6 +42,8 @@ type task struct {
 	holdDelay time.Duration
 	// mayBePooled means that another replica may have submitted a transaction that the next block executes.
 	mayBePooled bool
+	// needsLimitCheck is set for an adopted payment, which this replica has not admitted.
+	needsLimitCheck bool
 
 	payment client.TrackedPayment
 	// cost is reserved in costDenom while the task is submitted.
@@ -114,7 +116,7 @@ func (p *payer) startItem(i *item, u *use) {
 
 func (p *payer) adoptItem(i *item) {
 	isCancel := i.isCancelRequested.Load()
-	p.held.pushTasks(&task{item: i, isCancel: isCancel, mayBePooled: !isCancel})
+	p.held.pushTasks(&task{item: i, isCancel: isCancel, mayBePooled: !isCancel, needsLimitCheck: !isCancel})
 }
 
 // cancelItem replaces the payment's task by that of a cancellation, once.
@@ -227,9 +229,20 @@ func (p *payer) checkTasks(ctx context.Context, tasks []*task, tipHeight uint64)
 			t.mayBePooled, t.dueHeight = false, tipHeight+1
 			p.held.pushTasks(t)
 		default:
-			p.unsigned.pushTasks(t)
+			p.releaseTask(t)
 		}
 	}
+}
+
+// releaseTask passes on a held task whose ID is unused.
+func (p *payer) releaseTask(t *task) {
+	if t.needsLimitCheck && !p.isObsolete(t) {
+		if err := p.checkAdoptedAmount(t.item); err != nil {
+			p.holdTask(t, err)
+			return
+		}
+	}
+	p.unsigned.pushTasks(t)
 }
 
 func (p *payer) submitTasks(ctx context.Context) error {

@@ -56,6 +56,8 @@ type session struct {
 	failureCount uint64
 	// baselines is the latest result of computeBaselines. It is nil until the session is ready for admissions.
 	baselines atomic.Pointer[amounts[token]]
+	// excessKeys is stored before baselines.
+	excessKeys atomic.Pointer[map[string]bool]
 	// failure is the latest reason that it is not.
 	failure atomic.Pointer[error]
 	// peers belongs to the heartbeat. It is nil before the first.
@@ -385,12 +387,15 @@ func (n *session) updateBaselines() error {
 	}
 	for {
 		delay := baselineInterval
-		if baselines, err := s.computeBaselines(n.ctx); err != nil && n.ctx.Err() == nil {
+		excessKeys := make(map[string]bool)
+		if baselines, err := s.computeBaselines(n.ctx, excessKeys); err == nil {
+			if n.excessKeys.Store(&excessKeys); n.baselines.Swap(&baselines) == nil {
+				s.Logger.Info("accepting withdrawals")
+			}
+		} else if n.ctx.Err() == nil {
 			s.Logger.Warn("retrying the daily totals", "error", err)
 			n.setFailure(err)
 			delay = time.Second
-		} else if err == nil && n.baselines.Swap(&baselines) == nil {
-			s.Logger.Info("accepting withdrawals")
 		}
 		if err := poll.Sleep(n.ctx, delay); err != nil {
 			return err

@@ -182,8 +182,8 @@ func (s *Service) readRows(ctx context.Context, calls []*call[string, *Withdrawa
 }
 
 // Import adds the statements that store withdrawals of another program, except those whose key is known. A final one gets
-// no event. A replica looks up each other one on the ledgers, and pays it if it is unpaid, without
-// applying the limits.
+// no event. A replica looks up each other one on the ledgers, and pays it if it is unpaid. Of the
+// limits, only the daily one applies.
 func Import(batch *database.Batch, withdrawals ...Withdrawal) {
 	rows := make([]*Withdrawal, len(withdrawals))
 	for index, w := range withdrawals {
