@@ -26,7 +26,7 @@ type StatementRequest struct {
 	StartTime time.Time
 	EndTime   time.Time
 	// Opening is an earlier result of GetBalances. If set, it replaces FirstHeight and StartTime, and GetStatement
-	// fails unless the rows lead exactly from these balances to the proven ones.
+	// fails unless the rows lead exactly from these balances to the proven ones, which are then never from before the range's end.
 	Opening *Balances
 	// Proven, if set, replaces the current balances, so no block above its height is read. It is a result of
 	// Ledger.VerifyBalanceProof that has every address, from the end of the range or later. An open end then selects its height.
@@ -51,7 +51,8 @@ const (
 
 // Statement describes all changes of accounts' balances from FirstHeight to LastHeight. Opening plus the
 // rows equals Closing. Both are computed from the balances that a header proves at ProvenHeight, so Closing itself
-// is proven if that is LastHeight. Those are the current ones, or an archive's snapshot within or after the range. Each row is derived from the verified events of its block.
+// is proven if that is LastHeight. Those are the current ones, or an archive's snapshot within or after the range.
+// Each row is derived from the verified events of its block.
 type Statement struct {
 	FirstHeight  uint64
 	LastHeight   uint64
@@ -84,7 +85,7 @@ type Statement struct {
 }
 
 // HasUnprovenBatch reports whether a quorum, and no proof, confirmed the packets of a settlement. Its refunds and fees, or
-// their absence, and the balances before it then rest on that quorum. An iteration of Rows can make it true.
+// their absence, and the balances that are computed across it then rest on that quorum. An iteration of Rows can make it true.
 func (s *Statement) HasUnprovenBatch() bool { return s.hasUnprovenBatch.Load() }
 
 // StatementRow is one change of one balance.
@@ -144,7 +145,7 @@ func (l *Ledger) GetCombinedStatement(
 	if err != nil {
 		return nil, err
 	}
-	balances, err := result.computeClosing(ctx, selected, request.Proven)
+	balances, err := result.computeClosing(ctx, selected, request)
 	if err != nil {
 		return nil, err
 	}
@@ -161,9 +162,10 @@ func (l *Ledger) GetCombinedStatement(
 // block before endTime. It proves them from the next balance snapshot or the current balances, and every block between.
 func (l *Ledger) GetPastBalances(ctx context.Context, addresses []protocol.Address, lastHeight uint64, endTime time.Time) ([]Balances, error) {
 	result := &Statement{Completeness: CompletenessProven, ledger: l, addresses: slices.Clone(addresses)}
-	selected, err := StatementRequest{LastHeight: lastHeight, EndTime: endTime}.selectRange()
+	request := StatementRequest{LastHeight: lastHeight, EndTime: endTime}
+	selected, err := request.selectRange()
 	if err == nil {
-		_, err = result.computeClosing(ctx, selected, nil)
+		_, err = result.computeClosing(ctx, selected, request)
 	}
 	if err != nil {
 		return nil, err
@@ -222,10 +224,11 @@ func hasOpenStart(selected statement.Range) bool {
 }
 
 // computeClosing sets the heights, and returns the balances at LastHeight or ProvenHeight, whichever is lower. It sets Closing
-// if that is LastHeight, and otherwise revertRows does. proven may be nil.
+// if that is LastHeight, and otherwise revertRows does. selected is the range of request.
 func (s *Statement) computeClosing(
-	ctx context.Context, selected statement.Range, proven *VerifiedBalances,
+	ctx context.Context, selected statement.Range, request StatementRequest,
 ) (balances statement.AccountBalances, err error) {
+	proven := request.Proven
 	if len(s.addresses) == 0 {
 		return nil, protocol.Rejectf(protocol.CodeInvalidField, "addresses", "", "expected at least one")
 	}
@@ -252,8 +255,9 @@ func (s *Statement) computeClosing(
 		return nil, err
 	}
 	minSnapshotHeight := s.FirstHeight - 1
-	if hasOpenStart(selected) {
-		minSnapshotHeight = s.LastHeight // computeOpening may still raise FirstHeight.
+	// With an open start, computeOpening may still raise FirstHeight. request.Opening checks only the rows up to ProvenHeight.
+	if hasOpenStart(selected) || request.Opening != nil {
+		minSnapshotHeight = s.LastHeight
 	}
 	if proven == nil {
 		if snapshot := s.findSnapshotBalances(ctx, minSnapshotHeight); snapshot != nil {

@@ -130,3 +130,27 @@ func TestStatementWithABalanceSnapshotReadsOnlyItsRange(t *testing.T) {
 	}
 	require.False(t, hasLaterBlock.Load())
 }
+
+func TestOpeningBalancesRevealRowsThatAQuorumOmitsAfterASnapshot(t *testing.T) {
+	const snapshotHeight, lastHeight = 3, 5
+	n := startNetwork(t)
+	for range lastHeight {
+		commitDeposit(n.Kestrel)
+	}
+	n.Kestrel.CommitEmptyBlocks(300)
+	n.publishFirstBlocks()
+	snapshot := n.Kestrel.GetBlock(snapshotHeight).State
+	require.NoError(t, n.kestrel.validators[0].store.PutBalances(snapshotHeight, func(output io.Writer) ([]byte, error) {
+		return layout.WriteBalances(output, snapshot.IndexedAccounts())
+	}))
+	gateways := []*mockGateway{n.startMockGateway(), n.startMockGateway()}
+	for _, gateway := range gateways {
+		gateway.statement = new(statementResponse)
+		publishBlocksTo(gateway.listServers())
+	}
+	n.openGatewayClient(gateways...)
+
+	opening := &client.Balances{Height: snapshotHeight, Coins: snapshot.GetBalances(receiver)}
+	_, err := n.kestrel.sdk.GetStatement(n.ctx, receiver, client.StatementRequest{Opening: opening, LastHeight: lastHeight})
+	require.ErrorContains(t, err, "the gateways' rows lead back to")
+}
