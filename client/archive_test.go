@@ -196,6 +196,38 @@ func TestLinkingContinuesAfterTheTimeoutOfItsQuery(t *testing.T) {
 	require.Equal(t, 5, attemptCount)
 }
 
+func TestInclusionIsFoundWhenLinkingOutlastsItsTimeout(t *testing.T) {
+	// The delays add up to more than the grace period of 3 s and the request's timeout of 10 s.
+	const segmentCount, segmentDelay = 8, 2 * time.Second
+	n := startVersion3Network(t)
+	reference := n.commitTransfer(7)
+	n.Kestrel.CommitEmptyBlocks(segmentCount * layout.SegmentBlocks)
+	pruneHistory(n.kestrel.validators[:3], n.Kestrel.Height())
+	n.replaceValidators(4)
+	n.publishBlocks()
+	var requestedPaths sync.Map
+	injectFault(n.kestrel.validators[3:], func(ctx context.Context, response proto.Message) error {
+		if file, _ := response.(*archiveResponse); strings.HasSuffix(file.GetValue(), layout.SealedSuffix) {
+			if _, wasRequested := requestedPaths.LoadOrStore(file.GetValue(), true); !wasRequested {
+				return delayResponses(segmentDelay)(ctx, response)
+			}
+		}
+		return nil
+	})
+
+	// With a whole reference, a scan of the archive would find the transfer too.
+	status, err := n.kestrel.sdk.GetInclusion(n.ctx, client.Reference{ID: reference.ID})
+	require.NoError(t, err)
+	require.NoError(t, status.Cause)
+	require.Equal(t, client.StateSaved, status.State)
+}
+
+// verifyKestrelHeader verifies header as the answer of Kestrel's first validator.
+func (n *testNetwork) verifyKestrelHeader(header *lightclient.Header) error {
+	_, err := n.kestrel.sdk.VerifyHeader(n.ctx, n.kestrel.sdk.Endpoints()[0], header.Encode())
+	return err
+}
+
 func TestOnlyArchiveForgesNoBlockWithRetiredKeys(t *testing.T) {
 	n := startVersion3Network(t)
 	fork := n.forkFirstValidator(ledgertest.Options{Version: protocol.Version3})
@@ -209,8 +241,8 @@ func TestOnlyArchiveForgesNoBlockWithRetiredKeys(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrUnavailable, "the later headers are forged too")
 
 	n.addMirror(n.Kestrel)
-	_, err = n.kestrel.sdk.VerifyHeader(n.ctx, n.kestrel.sdk.Endpoints()[0], fork.GetBlock(1).Header.Encode())
-	require.ErrorContains(t, err, archive.ErrWrongBlock.Error(), "the later headers are genuine")
+	require.ErrorContains(t, n.verifyKestrelHeader(fork.GetBlock(1).Header), archive.ErrWrongBlock.Error()+" at height 1 ", "the later headers are genuine")
+	require.NoError(t, n.verifyKestrelHeader(n.Kestrel.GetBlock(1).Header))
 }
 
 func TestOnlyArchiveForgesNoParentHash(t *testing.T) {
@@ -222,24 +254,27 @@ func TestOnlyArchiveForgesNoParentHash(t *testing.T) {
 	pruneHistory(n.kestrel.validators[1:], 3)
 	n.replaceValidators(4)
 	n.publishBlocks()
-	forged := fork.GetBlock(1).Header
-	// Every commit names the finalized hash, but header 2 names the forged block as its parent.
-	mirrored, err := archivestore.Open(vfs.NewMem(), "archive", protocol.LedgerIdentity{})
-	require.NoError(t, err)
-	for height := uint64(2); height <= n.Kestrel.Height(); height++ {
-		header := *n.Kestrel.GetBlock(height).Header
-		if height == 2 {
-			header.Consensus.LastBlockID = forged.Commit.BlockID
+	// Every commit in the mirror names the finalized hash, but its header 2 names parent as the previous block.
+	verifyAsParent := func(parent *lightclient.Header) error {
+		mirrored, err := archivestore.Open(vfs.NewMem(), "archive", n.Kestrel.Parameters.Identity())
+		require.NoError(t, err)
+		for height := uint64(2); height <= n.Kestrel.Height(); height++ {
+			header := *n.Kestrel.GetBlock(height).Header
+			if height == 2 {
+				header.Consensus.LastBlockID.Hash = parent.Commit.BlockID.Hash
+			}
+			require.NoError(t, mirrored.AppendEncoded(height, header.Encode(), n.Kestrel.GetBlock(height).Events))
 		}
-		require.NoError(t, mirrored.AppendEncoded(height, header.Encode(), n.Kestrel.GetBlock(height).Events))
+		mirror := httptest.NewServer(mirrored)
+		defer mirror.Close()
+		n.config.Ledgers[0].Archives = []string{mirror.URL}
+		n.openClient()
+		return n.verifyKestrelHeader(parent)
 	}
-	mirror := httptest.NewServer(mirrored)
-	defer mirror.Close()
-	n.config.Ledgers[0].Archives = []string{mirror.URL}
-	n.openClient()
-	_, err = n.kestrel.sdk.VerifyHeader(n.ctx, n.kestrel.sdk.Endpoints()[0], forged.Encode())
+	require.NoError(t, verifyAsParent(n.Kestrel.GetBlock(1).Header))
+	err := verifyAsParent(fork.GetBlock(1).Header)
 	require.ErrorIs(t, err, client.ErrUnavailable)
-	require.ErrorContains(t, err, "height 2")
+	require.ErrorContains(t, err, "no archive serves height 2")
 }
 
 func TestStatusOfAnArchivedTransferSaysThatItNeedsTheReference(t *testing.T) {
