@@ -52,6 +52,8 @@ type Options struct {
 	// IsNewKey states that Signer has never signed, which spares the wait for its earlier transactions to expire.
 	IsNewKey bool
 	Logger   *slog.Logger
+	// Registry gets the metrics. Nil selects a new one.
+	Registry *prometheus.Registry
 	// OnListen, if set, gets the address of the API before it serves.
 	OnListen func(address string)
 }
@@ -83,7 +85,10 @@ func Run(ctx context.Context, options Options) error {
 }
 
 func openService(ctx context.Context, options Options) (_ *service, err error) {
-	s := &service{config: options.Config, signer: options.Signer, logger: options.Logger, registerer: telemetry.NewRegistry()}
+	s := &service{config: options.Config, signer: options.Signer, logger: options.Logger, registerer: options.Registry}
+	if s.registerer == nil {
+		s.registerer = telemetry.NewRegistry()
+	}
 	tokens, err := s.config.loadTokens()
 	if err != nil {
 		return nil, err

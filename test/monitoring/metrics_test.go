@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/custody"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/internal/devnet/devnettest"
 	"github.com/proofrelay/proofrelay/internal/gateway"
@@ -53,7 +54,7 @@ func TestRulesAndDocsNameExactlyTheExportedMetrics(t *testing.T) {
 	}, time.Minute, 100*time.Millisecond)
 }
 
-// startNetwork runs one validator per ledger, a relayer and a gateway in this process, and returns their registries.
+// startNetwork runs one validator per ledger, a relayer, a gateway and a custody service in this process, and returns their registries.
 func startNetwork(t *testing.T) (registries []*prometheus.Registry) {
 	options := devnet.NewOptions(t.TempDir())
 	gatewayDirectory := t.TempDir()
@@ -85,7 +86,21 @@ func startNetwork(t *testing.T) (registries []*prometheus.Registry) {
 	addOperatorKey(&gatewayOptions)
 	group.Go(func() { assert.NoError(t, gateway.Run(t.Context(), gatewayOptions)) })
 	setFlowLimit(t, layout, network)
-	return append(registries, relayerOptions.Registry, gatewayOptions.Registry)
+	custodyOptions := buildCustodyOptions(t, layout)
+	group.Go(func() { assert.NoError(t, custody.Run(t.Context(), custodyOptions)) })
+	return append(registries, relayerOptions.Registry, gatewayOptions.Registry, custodyOptions.Registry)
+}
+
+// buildCustodyOptions sets a deposit seed, which enables the metric of the sweeps' queues.
+func buildCustodyOptions(t *testing.T, layout *devnet.Devnet) custody.Options {
+	t.Setenv(custody.TokenVariable, strings.Repeat("0", 32))
+	configuration := custody.NewConfig("")
+	configuration.NetworkFile, configuration.ListenAddress = layout.NetworkPath(), "127.0.0.1:0"
+	configuration.Database = filepath.Join(layout.Directory, "custody.db")
+	configuration.Deposits.SeedFile = layout.GetAccountKeyPath("bob")
+	return custody.Options{
+		Config: configuration, Signer: protocol.GeneratePrivateKey().Signer(), Logger: slog.New(slog.DiscardHandler), Registry: prometheus.NewRegistry(),
+	}
 }
 
 // addOperatorKey enables the metric of receipts. A validator's URL stands in for the other operator.

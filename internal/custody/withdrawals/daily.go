@@ -202,12 +202,13 @@ func (s *Service) computeUsedAmounts(
 	statuses, _ := ledger.FindPayments(ctx, s.hotAddress, ids)
 	for index, status := range statuses {
 		row, amount := pending[index], convertAmount(pending[index].Amount)
-		if status != nil && status.Included.Height != 0 && status.Included.Height <= spending.Height {
+		switch total := new(big.Int).Add(amount, payable.getTotal(row.Denom)); {
+		case status != nil && status.Included.Height != 0 && status.Included.Height <= spending.Height:
 			spending.Totals.addAmount(row.Denom, amount.Neg(amount))
-		} else if amount.Add(amount, payable.getTotal(row.Denom)).Cmp(convertAmount(*s.policy.getDailyLimit(row.Content))) > 0 {
+		case total.Cmp(convertAmount(*s.policy.getDailyLimit(row.Content))) > 0:
 			excessKeys[BuildKey(row.ID)] = true
-		} else {
-			payable[row.Denom] = amount
+		default:
+			payable[row.Denom] = total
 		}
 	}
 	return spending.Totals, totals.stored, ctx.Err()

@@ -246,19 +246,24 @@ func (p *payer) releaseTask(t *task) {
 }
 
 func (p *payer) submitTasks(ctx context.Context) error {
+	// A failure can take as long as the signer's timeout, so new tasks show the previous one meanwhile.
+	var failure error
 	for {
 		tasks, err := p.unsigned.takeTasks(ctx, nil)
 		if err != nil {
 			return err
 		}
 		tasks = p.reserveFunds(ctx, slices.DeleteFunc(tasks, p.isObsolete))
+		for _, t := range tasks {
+			p.setWaitingReason(t, failure)
+		}
 		loop, payments := p.newLoop(tasks)
 		// followInclusions repeats what fails here.
-		if err := loop.SubmitTracked(ctx, payments); err != nil && ctx.Err() == nil {
-			p.Logger.Warn("retrying the submission of withdrawals", "ledger", p.ledger.ID(), "error", err)
-			for _, t := range tasks {
-				p.setWaitingReason(t, err)
-			}
+		if failure = loop.SubmitTracked(ctx, payments); failure != nil && ctx.Err() == nil {
+			p.Logger.Warn("retrying the submission of withdrawals", "ledger", p.ledger.ID(), "error", failure)
+		}
+		for _, t := range tasks {
+			p.setWaitingReason(t, failure)
 		}
 		p.submitted.pushTasks(tasks...)
 	}
@@ -280,7 +285,6 @@ func (p *payer) reserveFunds(ctx context.Context, tasks []*task) (funded []*task
 			p.holdTask(t, err)
 			continue
 		}
-		p.setWaitingReason(t, nil)
 		t.payment, funded = p.newPayment(t), append(funded, t)
 	}
 	return funded
