@@ -36,10 +36,48 @@ The profiles are flat, except for TLS, which is 40% of a new wallet and 17% of t
 | Lever | Estimated share of the machine | Decision |
 |---|---|---|
 | X25519 instead of Go's hybrid key exchange | 5% | Not taken, because it is weaker than release 0.3.0. |
-| Sharing the check of the certificate chain among one process's wallets | 2% | Not taken. It helps only the harness. |
+| Sharing the check of the certificate chain among one process's wallets | 2% | Taken later, as a check of an identical signature. It helps only the harness. |
 | No tips for an online wallet that has recent ones | Up to a fifth of an online transfer | Not taken. The check for a paused denom and the fee estimate would be stale. |
-| Holding new work at the gateway for 650 ms per burst, so that wallets verify first | None; it reorders | Not tried. |
+| Holding new work at the gateway for 650 ms per burst, so that wallets verify first | None; it reorders | Not built. It would delay real wallets. The harness now [orders its own wallets' work](results-first-in-the-harness.md). |
 | Later probes for a wallet whose own process or gateway is slow, or that has waited through an outage | Only in an overload | Not tried. It is the likely cause of the collapse, and of the miss in `halt_with_crowd`. |
+
+## The attempt to save a third
+
+The aim was a third less CPU time per transfer, and the result is about a tenth. The runs had 2,500 or 4,000 wallets/s, four gateways and 7+7 validators, on 12 cores of a shared Intel machine.
+This profile of commit eea56efa includes the kernel and the runtime's monitor thread, which Go's own profiler omits.
+
+| Share of the role's CPU time, % | Online wallets | New wallets | Gateways | Validators |
+|---|---|---|---|---|
+| The role's share of the total | 30 | 23 | 28 | 18 |
+| TLS handshakes | 0 | about 35 | 18 | 0 |
+| Keys, and signatures of transactions and receipts | 9 | 4 | 4 | 15 |
+| Allocation, collection and page faults | 21 | 18 | 13 | 12 |
+| The scheduler and its monitor thread | 12 | 13 | 12 | 24 |
+| Other system calls | 9 | 7 | 13 | 7 |
+
+Cryptography and system calls are the floor of this design: about a fifth of an online wallet, half of a new one, a third of a gateway and a fifth of a validator. The rest is spread over hundreds of functions, few of which reach 2%.
+
+Runs on that machine differ by more than most changes gain. Each variant therefore ran in some of a role's processes, beside unchanged ones in the same run. The table has the ratio of their CPU time, from one run each.
+Equal processes of online wallets agree within 3%. Gateways and validators have unequal loads, so a difference below about 10% means nothing for them.
+
+| Change | Online wallets | New wallets | Gateways | Kept |
+|---|---|---|---|---|
+| [Huge pages](huge-pages-for-wallets.md) | 0.97 | 0.89 | 1.03 | Yes |
+| Profile-guided optimization | 1.06 | 1.06 | 1.13 | No. Fewer processes shared that binary's pages, which may have hidden a gain. |
+| `GOGC` of 400 | 1.00 | 0.97 | | No |
+| No shrinking of stacks | 0.98 | 0.93 | | No |
+| The harness's sockets on the gateway's event loop, with a raw system call for the boot clock | 0.96 | 1.02 | | Only the system call. The loop also delays each message by up to 6 ms. |
+| **All that was kept** | **0.94** | **0.85** | **0.92** | |
+
+The last row also has the shared check of the certificate, a search for the confirmed validator set that allocates nothing, and no estimate of the memory of small messages. In the profile, they were 4 to 8% of a new wallet,
+2% and 2% of an online one. They were not run by themselves. Validators with 5 threads instead of 32 took 0.94 of the time, which is within the noise, so the harness does not limit them.
+
+Not tried: generated protobuf decoders (5% of an online wallet), and a query for tips without its two goroutines (about 8%).
+
+**Bytes.** `wallet_cost_online` moved 8,160 bytes per wallet. With the parameters in the socket's header slots and no unproven balances it moved 8,005, and with the tips' validator hashes in them too, 7,833.
+Its gateway CPU time was not compared with release 0.3.0 again.
+
+**Idle memory.** With huge pages, two gateways with 15,000 idle TLS wallets each had grown by 9.3 to 12.2 kB per wallet, from 12 to 60 s after the last handshake. Until the first release of the heap's headroom it was 23 to 26 kB.
 
 ## After a halt
 
