@@ -17,6 +17,8 @@ The figures are CPU time relative to the unchanged processes. Equal processes of
 
 So the gain is about 3% for online wallets, and probably more for new ones. For gateways it is within the noise.
 
+A later profile of eight gateways on separate machines, at 22,600 wallets/s, showed `MADV_COLLAPSE` itself at 7 to 13% of each, mostly in the bursts. No run here has shown a gain that would pay for that in a gateway.
+
 ## Decision
 
 The second. The first can fail under strict overcommit, lets a page fault wait for the compaction of memory, and lets the kernel refill the memory that a quiet gateway has returned. The second adds at most a third to a block's

@@ -25,13 +25,14 @@ The host's speed varied, so each row has the CPU time of its run. Each line is o
 | Both, with niceness 4 | 1,727 | 8.60 | 14.27 | 14.86 |
 | Both, with niceness 4 | 1,848 | 8.84 | 14.76 | 17.74 |
 | **Niceness 4, and other work is released 32 wallets at a time** | 1,768 | 8.59 | 14.15 | 14.66 |
+| The same, while a full test run used the machine's other cores | 2,051 | 8.95 | 14.71 | 16.62 |
 
 Neither change does much alone. Without the niceness, the gateways push so slowly that no process of wallets has a backlog to order. Without the order, the wallets spend the gained time on balance reads.
 Releasing all delayed work at once moved it into the second burst, 2 s later, where it held up results for up to 3 s. Lowering only the online wallets' priority was worse than no change (p50 8.70 s against 8.49 s, at 4,000 wallets/s): the new wallets took their time.
 
 ## Decision
 
-The last row. **It is a gain of the measurement, and not of the product:** no server and no SDK call became faster. It removes part of the delay that simulated wallets cause each other. All work is still done, a late start counts toward
+The variant in bold. Its gain is about 0.2 s of the median if runs of similar CPU time are compared, but the runs are too few and too uneven to prove that. **It is a gain of the measurement, and not of the product:** no server and no SDK call became faster. It removes part of the delay that simulated wallets cause each other. All work is still done, a late start counts toward
 the latency, and a process never idles while it holds work back. The gateways do see the balance reads of a burst more evenly than real wallets would send them.
 
 The niceness applies only if the online wallets need more than one process per two cores. Hostile customers could otherwise starve a few processes of wallets, which was not measured.
