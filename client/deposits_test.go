@@ -34,6 +34,7 @@ func collectDeposits(
 // commitDeposits commits three Kestrel blocks, which also hold payments that are not deposits to
 // receiver, and returns those that are.
 func (n *testNetwork) commitDeposits() []client.Deposit {
+	n.Kestrel.DateVotesLikeNextHeader()
 	credited := n.Osprey.BuildTransfer(1)
 	expired := n.Osprey.BuildTransfer(2)
 	unrelated := n.Osprey.BuildTransfer(3)

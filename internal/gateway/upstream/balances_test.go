@@ -33,6 +33,9 @@ func (v paddingValidator) GetBalanceProofs(
 
 // Wallets share a request, so one wallet's large proofs must not make it fail.
 func TestFullRequestOfLargeBalanceProofsSucceeds(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the race detector slows the transfer of 17 MB to about requestTimeout")
+	}
 	pair := ledgertest.NewPair(t, ledgertest.Options{})
 	pair.Kestrel.CommitEmptyBlocks(1)
 	source := openSource(t, pair, paddingValidator{prunedValidator{ledger: pair.Kestrel}})

@@ -88,6 +88,10 @@ func (l *Ledger) SignHeader(template HeaderTemplate) *lightclient.Header {
 	return header
 }
 
+// DateVotesLikeNextHeader gives the votes of later blocks the time of the next header, as consensus does. A block then has
+// the same time whether it is read with its votes or from an archive.
+func (l *Ledger) DateVotesLikeNextHeader() { l.voteDelay = time.Second }
+
 func (l *Ledger) signCommit(header *cmttypes.Header, validators *cmttypes.ValidatorSet, signerCount int) *cmttypes.Commit {
 	commit := &cmttypes.Commit{
 		Height:     header.Height,
@@ -99,7 +103,9 @@ func (l *Ledger) signCommit(header *cmttypes.Header, validators *cmttypes.Valida
 			commit.Signatures[index] = cmttypes.NewCommitSigAbsent()
 			continue
 		}
-		commit.Signatures[index] = cmttypes.CommitSig{BlockIDFlag: cmttypes.BlockIDFlagCommit, ValidatorAddress: validator.Address, Timestamp: header.Time}
+		commit.Signatures[index] = cmttypes.CommitSig{
+			BlockIDFlag: cmttypes.BlockIDFlagCommit, ValidatorAddress: validator.Address, Timestamp: header.Time.Add(l.voteDelay),
+		}
 		key := l.GetValidatorKey(protocol.PublicKey(validator.PubKey.Bytes()))
 		signature := key.Sign(commit.VoteSignBytes(header.ChainID, int32(index)))
 		commit.Signatures[index].Signature = signature[:]

@@ -24,6 +24,8 @@ type Ledger struct {
 	genesisTime   time.Time
 	// frozenTime, if set, dates the headers a millisecond apart, and not a second.
 	frozenTime time.Time
+	// voteDelay is by how much the votes of a block follow its header's time.
+	voteDelay time.Duration
 }
 
 // FinalizedBlock is a committed block. At height 0 it has only Result.State.
