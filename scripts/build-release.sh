@@ -8,7 +8,7 @@ readonly version=$1
 shift
 # The manual, and every path that it links to.
 readonly documentation_paths=(README.md CHANGELOG.md .golangci.yml deploy docs examples journal proto scenarios
-  internal/explorer/web/api.d.ts sdk/typescript test/knownbugs)
+  internal/custody/openapi.yaml internal/explorer/web/api.d.ts sdk/typescript test/knownbugs)
 
 # The archives hold copies of Go packages, which a concurrent "go list ./..." would find inside the module.
 staging_directory=$(mktemp -d)
