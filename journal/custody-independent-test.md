@@ -25,7 +25,8 @@ The driver recorded every request and response. After each run with load, it com
 
 - the backend's deposits and withdrawals, and the result of its own reconciliation;
 - the state, transaction, height, amount and ledger of every final response and event;
-- the ID and content of every repeated event, and the balances that sweeps had left.
+- the ID and content of every repeated event, except a deposit's `transaction_id`, which is absent after a rescan during a halt of the source ledger;
+- the balances that sweeps had left.
 
 A fifth of the withdrawals were cancelled within 0.5 s of their `PUT`, and sweeps ran every 2 s among the deposits. The devnets had one validator per ledger, with blocks of 1 s and 2 s.
 `validity` was 6 s, except in the run with random faults. For midnight, all processes ran a copy of the program whose `time.Now` had a constant offset.
