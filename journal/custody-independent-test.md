@@ -71,7 +71,8 @@ Up to eleven runs shared three cores of a busy machine, at about 5 to 20 withdra
 ## What remains
 
 - A withdrawal gets its `waiting_reason` only after its own attempt. Behind a hanging signer with a timeout of 4 s, a third of them still had none after 18 s, and all had one after 22 s.
-- A withdrawal to the cold address that copies the tagged memo from a statement is still reported as a sweep too.
-- A token that is pasted as the value of `token_file` appears in the error about the missing file.
-- A body of 50 MB and a header of 2 MB got a connection reset before the client had read a status. A body of 3 MB got 413.
+- A header of 2 MB got a connection reset before the client had read the status 431 of Go's HTTP server.
 - The import, TLS, SoftHSM, pruned history and upgraded networks were not tested here.
+
+Three more findings were fixed afterwards, and the tester did not repeat them. A withdrawal that copied a cold sweep's tagged memo was reported as a sweep too, and is now refused.
+A token that was pasted as the value of `token_file` appeared in an error. A body of 50 MB got a connection reset, so the service now reads up to 256 MiB before it answers 413.

@@ -103,7 +103,10 @@ func (c *Config) loadTokens() ([]string, error) {
 	source, text := "$"+TokenVariable, os.Getenv(TokenVariable)
 	if c.TokenFile != "" {
 		contents, err := textfile.ReadFile(c.TokenFile)
-		if err != nil {
+		if errors.Is(err, os.ErrNotExist) {
+			// The value may be a token that was pasted in place of a path.
+			return nil, errors.New("token_file names no existing file; it takes the path of a file that holds the token")
+		} else if err != nil {
 			return nil, fmt.Errorf("token_file: %w", err)
 		}
 		source, text = c.TokenFile, string(contents)

@@ -58,4 +58,9 @@ func TestTokensAreRequiredAndNeverQuoted(t *testing.T) {
 	tokens, err := config.loadTokens()
 	require.NoError(t, err)
 	require.Equal(t, []string{testToken, strings.ToUpper(testToken)}, tokens)
+
+	config.TokenFile = testToken
+	_, err = config.loadTokens()
+	require.ErrorContains(t, err, "token_file names no existing file")
+	require.NotContains(t, err.Error(), testToken)
 }

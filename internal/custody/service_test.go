@@ -26,6 +26,7 @@ import (
 
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/custody/custodytest"
+	"github.com/proofrelay/proofrelay/internal/custody/deposits"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/internal/devnet/devnettest"
 	"github.com/proofrelay/proofrelay/internal/genesis"
@@ -204,8 +205,11 @@ func testRefusesBadRequests(t *testing.T, w *testWallet) {
 	r := w.startReplica("custody.db", settings)
 	valid := w.buildBody("kestrel", "kestrel", 10)
 	edit := func(old, replacement string) string { return strings.Replace(valid, old, replacement, 1) }
+	_, receiver, err := protocol.ParseAnyAddress("receiver", w.formatReceiver("kestrel"))
+	require.NoError(t, err)
 	for code, bodies := range map[string][]string{
 		"invalid_request": {
+			edit("{", `{"memo": "`+deposits.FormatColdMemo(receiver)+`",`),
 			"", "null", "[]", "{", valid + valid, edit(`"10"`, `10`), edit(`"10"`, `"0"`), edit(`"10"`, `"-1"`), edit(`"10"`, `"1.5"`),
 			edit(`"10"`, `"`+strings.Repeat("9", 80)+`"`), edit("{", `{"fee": "1",`), edit("{", `{"amount": "1",`), edit("{", `{"AMOUNT": "1",`),
 			edit(`"kestrel"`, `"heron"`), edit("kestrel1", "kestrel1q"), edit("uusd", ""), edit("{", "{\"memo\": \"\xff\","),

@@ -17,6 +17,10 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
+// maxDiscardedSize is how much of an oversized body is read. Many clients read the response only once they have sent the
+// whole body, and would otherwise see a reset connection, which tells them to repeat the request.
+const maxDiscardedSize = 256 << 20
+
 // escapePattern matches an escaped backslash, a surrogate pair or, failing that, half of one.
 var escapePattern = regexp.MustCompile(`\\(?i:\\|ud[89ab]..\\ud[c-f]..|ud[89a-f]..)`)
 
@@ -27,6 +31,7 @@ func DecodeBody(request *http.Request, maxSize int64, destination any) error {
 	case err != nil:
 		return Invalidf("read the body: %v", err)
 	case int64(len(body)) > maxSize:
+		_, _ = io.CopyN(io.Discard, request.Body, maxDiscardedSize) // The response is the same after any result.
 		return Errorf(http.StatusRequestEntityTooLarge, CodeTooLarge, "the body exceeds %d bytes", maxSize)
 	case !utf8.Valid(body):
 		return Invalidf("the body is not UTF-8")

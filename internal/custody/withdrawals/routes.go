@@ -10,6 +10,7 @@ import (
 
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/custody/accounts"
+	"github.com/proofrelay/proofrelay/internal/custody/deposits"
 	"github.com/proofrelay/proofrelay/internal/custody/httpapi"
 	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -76,6 +77,9 @@ func (s *Service) parseContent(r *http.Request, id string) (content Content, err
 	}
 	if err := httpapi.CheckIdentifier("denom", content.Denom, protocol.MaxDenomLength); err != nil {
 		return content, err
+	}
+	if _, address, err := protocol.ParseAnyAddress("receiver", content.Receiver); err == nil && content.Memo == deposits.FormatColdMemo(address) {
+		return content, httpapi.Invalidf("memo %s is reserved for sweeps to this receiver", protocol.QuoteText(content.Memo))
 	}
 	content.Amount, err = protocol.ParseAmount("amount", body.Amount)
 	payment := protocol.Payment{Denom: content.Denom, Amount: content.Amount, Memo: content.Memo}
