@@ -55,12 +55,19 @@ await test("waits and timeouts despite missing answers", { timeout: 300_000 }, a
     assert.equal((await wallet.wait(signed, { signal: subtest.signal })).state, "acknowledged");
   });
 
-  await context.test("a wait ends if the window of an expired transaction is pruned", { timeout: 120_000 }, async (subtest) => {
-    simulatePrunedArchives(subtest);
-    const wallet = createWallet((url) => {
+  const createPrunedWallet = () =>
+    createWallet((url) => {
+      if (url.includes("/archive/")) return new Response(null, { status: 404 });
       if (url.endsWith("/GetTransaction")) return Response.json({ firstHeight: "1000000", lastHeight: "2000000" });
       return /GetTransferProof|WatchTransaction/.test(url) ? Response.json({ code: "out_of_range" }, { status: 400 }) : undefined;
     });
-    await assert.rejects(wallet.wait(await client.signTransfer(alice, payment), { signal: subtest.signal }), { name: "HistoryPrunedError" });
+
+  await context.test("a wait ends if the window of an expired transaction is pruned", { timeout: 120_000 }, async (subtest) => {
+    simulatePrunedArchives(subtest);
+    await assert.rejects(createPrunedWallet().wait(await client.signTransfer(alice, payment), { signal: subtest.signal }), { name: "HistoryPrunedError" });
+  });
+
+  await context.test("a missing window of protocol version 4 is an outage", async () => {
+    await assert.rejects(createPrunedWallet().getStatus(await client.signTransfer(alice, payment)), sdk.ArchiveUnavailableError);
   });
 });

@@ -178,6 +178,14 @@ await test("payment IDs on a devnet", { timeout: 600_000 }, async (context) => {
     await assert.rejects(createDeceivedClient({ GetPaymentEvents: {} }).pay(alice, paid, { signal }), sdk.HistoryPrunedError);
   });
 
+  await context.test("an attested use in a missing block of protocol version 4 is neither unused nor pruned", async () => {
+    const hideBlocks: typeof fetch = async (url, options) => {
+      if ((url as string).includes("/archive/")) return new Response(null, { status: 404 });
+      return getMethod(url) === "GetPaymentEvents" ? Response.json({}) : fetch(url, options);
+    };
+    await assert.rejects(new sdk.Client(network, { fetch: hideBlocks }).findPayment(sender, paid.id), sdk.ArchiveUnavailableError);
+  });
+
   await context.test("a lying gateway neither blocks nor repeats a payment", async () => {
     const payThrough = (faults: Faults, request: sdk.PayRequest) => new sdk.Client(network, { fetch: injectFaults(faults).fetch, useValidators: false }).pay(alice, request, { signal });
     const request = createRequest();
