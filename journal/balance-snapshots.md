@@ -16,6 +16,9 @@ A header commits to the balances by one root. A proof under an old root needs th
 The snapshot need not be at the month's end, which differs by time zone anyway. Any height within the range will do: earlier rows lead back to the opening balance, and later ones forward
 to the closing balance, in one pass. That let it use a state that the validator already holds for a checkpoint, at a time that validators already stagger.
 
+An independent tester (a model) found that this weakened `StatementRequest.Opening`, which reveals omitted rows by comparing two proven balances. The rows after a snapshot within the range
+lay outside that comparison. Such a request now uses only a snapshot from the range's end on (`TestOpeningBalancesRevealRowsThatAQuorumOmitsAfterASnapshot`).
+
 The index is flat, and a reader downloads all of it. A tree of pages would need fewer bytes and more requests, and either is negligible beside a month of blocks.
 The first period has no snapshot, because the first month contains the second period's, and a new network would otherwise write one while it starts.
 

@@ -63,6 +63,19 @@ With faults of one gateway at a time, 99% of the waits returned within 1.8 s of 
 after their block, and the latest after 110 s. Each of those that was inspected spanned an outage. Their delays after the outage were not traced to a cause, but agree with the
 [delays of up to 32 s](../docs/wallets.md#when-something-is-late) between attempts. A wait whose transaction loses a contested account sequence often ends only at its expiry.
 
+## After the changes to waits, sockets and archives
+
+The tester repeated the SDK run at 1110dd97, with 4+4 validators, intervals of 0.5 s and 1 s, and three cores of a shared machine. It violated no rule. It had 38 faults, among them
+six halts of 37 s and 29 power losses. Of 7,744 executed transactions, 6,780 were transfers: 6,268 acknowledged and 512 refunded. All 6,429 calls returned.
+Eleven of 3,738 waits returned over 45 s after their block. The twelve late waits that were inspected, with delays from 40 s, each spanned a halt.
+
+Two further checks used real programs.
+
+| Check | Result |
+|---|---|
+| Deliveries beyond their old share of a block, on protocol version 3, with two validators of release 0.3.0 and two new ones | A new validator proposed 13,114 deliveries in 11.2 MB, where the share of 0.3.0 is 6.9 MB. All four finalized that block, and none rejected a proposal. |
+| Statements of six ranges through a proxy that served missing, truncated, forged or swapped balance snapshots, those of another ledger, or false heights. The build had a period of 20 s. | Each statement equalled the one without snapshots, and so did the REST balances with damaged snapshot files. An only archive that listed a snapshot and never sent it delayed a statement by 33 s. |
+
 ## Can the check fail?
 
 A build without the sync of the signing state halted both ledgers within the first power losses, and failed the check. Seven edits of a record were each detected: a wrong state, a
