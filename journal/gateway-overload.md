@@ -69,3 +69,23 @@ Two one-core gateways got 3,600 new wallets/s for 36 s, on a shared machine. Eac
 In the second row the limit of watches refused wallets while CPU time was left. Accepting and refusing connections took 8% of the third row's profile.
 The longer wait lets a gateway outlast a block's burst without a refusal. In the fourth row it made 8,400 wallets miss a slot, against 400 in the fifth, probably because the queue kept emptying at the limit of watches.
 The machine's other load varied between the rows. The rate that these cores sustain without an overload was not measured.
+
+## Twice the measured capacity
+
+Two one-core gateways served new TLS wallets, with 4+4 validators on a shared machine. The first run raised the load every 12 s. The second held twice the highest rate without a refusal for 48 s.
+
+| Offered per second | Credited per second | Refused wallets | p99 s |
+|---|---|---|---|
+| 1,800 | 1,785 | 0 | 14.0 |
+| 2,000 | 1,922 | 5% | 14.1 |
+| 2,200 | 2,063 | 7% | 14.1 |
+| 2,400 | 2,028 | 15% | 14.4 |
+| 2,600 | 1,805 | 30% | 14.1 |
+| 3,600, by block | 2,335, 2,328, 2,118, 2,129 | 38% | 13.9 to 14.3 |
+| 100, directly afterwards | 100 | 7 of 1,200 | 13.9 |
+
+So at twice the capacity the gateways finished 124% of it on time, and no wallet failed. The rate exceeds the capacity because refusals begin in the seconds after a block, while the rest of the interval still has CPU time.
+The second run had slightly faster code and ten cores instead of eight. The first run's wallets used over two thirds of their six cores on average, which may explain its last row.
+
+The longer accept queue was suspected of spending handshakes on clients that had left. A scratch build read the TCP state of every connection that had waited over 100 ms. At one gateway, about 1,900 of 55,000 served
+connections had, and none of their clients had closed. The queue serves the newest first, and shed its first connection 3 s into the overload, after which 500 ms applied. So nothing was changed.

@@ -98,3 +98,69 @@ On the link of the earlier runs, with its overhead per packet, 550/s gave 346/s 
 
 So at twice its capacity a link still carries its full load and recovers within a block, but the accepted wallets are late. The gateways refused nobody in the first 8 s, probably because opening a socket takes only about half of a
 wallet's outgoing bytes, and the block then released more than the link could send. A limit of watches prevents that, but leaves the link idle between blocks, so it was not made adaptive.
+
+## Giving results priority
+
+### Method and capacity
+
+Three gateways each have 5 Mbit/s in each direction, an MTU of 1,500 and a queue of 150 kB, which is 240 ms. The load is 100 wallets/s for 24 s, the offered rate for 48 s, and then 100/s again.
+Up to eight such runs shared 12 cores of a busy machine. A row gives the mean rate of the four overloaded blocks, and the p99 of the worst one.
+
+On a free link a wallet took 8.2 kB outbound and 3.2 kB inbound, with packet headers. So the bytes allow **228 wallets/s**, and twice that is 456. No code reaches that rate on time:
+a block's results fill the link for seconds at any load, and both the old and the new code refuse 4% of 100/s. At 170/s offered, the old code credited 145/s at p99 14.7 s, and the new one 149/s at 14.2 s.
+
+Counts per second of bytes, drops and dials showed three causes.
+
+1. Opening a socket takes 3.7 of a wallet's 8.2 kB. So the link admits more in one interval than it can finish in the next.
+2. The pacer slowed down at a delay of 30 ms, and the listener refused only between 30 and 130 ms. So new connections had priority over results, and a third of them were probes of overdue wallets.
+3. With 370 wallets/s offered there were 1,100 to 1,800 dials/s. Each refused one carried 1.7 kB inbound, which filled that direction too. The round trip then exceeded TCP's retransmission timeout.
+
+### Decision
+
+- A proportional-integral controller holds the link's queue at 50 ms during a release, and measures the rate of results. The delay is the lower quartile of the latest 16 clients' handshakes, which replaces the score.
+- While the backlog exceeds 3 s of that rate and the link is congested, the listener refuses all but 10 connections per second.
+- The limit of watches falls to 12 s of that rate. It is the existing limit, so one client still gets at most half of it.
+- The Go SDK waits 1.5 round trips before its ClientHello if it was just refused, or if its TCP handshake took 30 ms longer than its fastest. A refusal then needs no large packet.
+
+One client contributes one of the 16 samples, so a false signal needs 13 addresses. It can then stretch a release to 24 s and halve the limit with each block, down to 256. The first release without congestion lifts the limit.
+Unlike before, such a signal also refuses clients whose own handshakes are fast. None of the gateway's rules applies until a congestion is seen.
+
+### Results
+
+| Offered | Code | Credited per second | p99 s |
+|---|---|---|---|
+| 370/s | Before | 189 | 21.5 |
+| 370/s | All four changes | 165, 172 | 14.4, 14.7 |
+| 370/s | Without the reservation | 142 | 17.1 |
+| 370/s | Without the lower limit of watches | 180 | 16.2 |
+| 370/s | With a limit of 10 s instead of 12 | 149 | 14.5 |
+| 370/s | Without the SDK's wait | 163 | 14.5 |
+| 456/s | Before | 162 | 21.2 |
+| 456/s | All four changes | 162, 163 | 15.2, 14.6 |
+| 456/s | With a limit of 15 s | 166 | 16.3 |
+| 456/s | Without the SDK's wait | 79, 100 | 20.9, 20.8 |
+| 740/s | All four changes | 89 | 25.7 |
+| 740/s | Without the SDK's wait | 27 | 35.4 |
+
+At 456/s, wallets of the first block after the load had p99 14.0 s, and 20 to 24% of them were refused, against 51% before. In the next block 2 to 5% were.
+So at twice its capacity in bytes, the link finishes on time 94% of the best rate that any run finished on time, but 71% of what its bytes allow. The rest goes to refusals, to admitted probes, and to the
+seconds in which the limit of watches is reached and the link is nearly idle.
+
+### What failed
+
+| Design | Result at 370/s, from an idle start |
+|---|---|
+| Priority only by delay: the pacer aims at 60 ms, and the listener refuses above 30 ms | With an unlimited inbound direction, p99 stayed at 21 s. Admitted probes took the link whenever the queue was short. |
+| Refuse everyone during any congested release | With an unlimited inbound direction, 178/s at p99 14.3 s from the third block on. But it refused a third of the wallets at 100/s. |
+| Double the rate every 150 ms whenever the queue is short | It overshot fourfold, because the signal is about 150 ms late. With a measured rate it now doubles every 700 ms. |
+| Wait before the ClientHello only after a refusal | The probes of overdue wallets still filled the inbound direction for 3 s. |
+| Never release more slowly than the backlog in 12 s | At 456/s after a light load, 135/s against 140/s, and no help without the SDK's wait. |
+
+### What remains
+
+- **Clients that do not wait.** Browsers and older SDKs send each ClientHello at once. If all clients do, then at 456/s the new gateway is as late as the old one and finishes only half to two thirds as many.
+  The pacer cannot tell an inbound queue from an outbound one, and slows down in vain. A refusal at the SYN would be cheap for them too, but clients take that for an outage. It was not built.
+- **A jump from idle.** Without an earlier congestion the first release is not paced, and its wallets need twice the interval. At 456/s the first three blocks had p99 98, 32 and 18 s, and later ones at most 16.4 s.
+  At 370/s, the first block had 72 s before and 77 s after. Pacing every release gave it 22 s, but costs every free link [0.3 s](push-at-once.md).
+- **A short queue.** With 64 ms of queue, 456/s gave p99 87 s with 107 unfinished wallets, against 91 s with 2,293 before.
+- **Online wallets** were not measured. The first watch of an open socket is never refused, so nothing limits them to the link's rate.
