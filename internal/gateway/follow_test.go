@@ -113,6 +113,9 @@ func TestGatewayPushesProofsPastPausedAndLyingValidators(t *testing.T) {
 	late := g.openStream(ctx, t, &proofrelayv1.WatchTransactionRequest{Id: id})
 	requireNextState(t, late, "CREDITED")
 	requireNextState(t, late, "ACKNOWLEDGED")
+	lateUntilCredited := g.openStream(ctx, t, &proofrelayv1.WatchTransactionRequest{Id: id, Until: credited.GetState()})
+	require.Equal(t, credited.GetProof(), requireNextState(t, lateUntilCredited, "CREDITED").GetProof())
+	require.NoError(t, readStreamEnd(t, lateUntilCredited))
 }
 
 func TestGatewayIsNotReadyBeforeItsFirstBlock(t *testing.T) {

@@ -193,7 +193,9 @@ func (w *Watch) applyStep(step func() error) {
 	}
 	err := step()
 	if err == nil && w.state == stateAcknowledged && w.knownState < stateCredited {
-		err = w.sendSkippedCredit()
+		if err = w.sendSkippedCredit(); w.isFinished {
+			return
+		}
 	}
 	switch rejection := protocol.GetRejectionCode(w.rejection); {
 	case err != nil:
@@ -365,12 +367,17 @@ func (w *Watch) readSubmission(submission *submit.Submission) error {
 	return nil
 }
 
-// sendSkippedCredit gives the client the destination's block, which an acknowledgement does not name.
+// sendSkippedCredit gives the client the destination's block, which an acknowledgement does not name. If the client
+// waits only for that, it finishes the watch. The client would otherwise abandon the watch, which closes its connection.
 func (w *Watch) sendSkippedCredit() error {
 	credit := tracker{ledger: w.ledger, state: stateCredited, transaction: new(*w.transaction)}
 	if err := credit.transaction.SelectCredit(); err != nil || credit.transaction.Outcome != lightclient.OutcomeCredited {
 		return err
 	}
-	w.sink.SendUpdate(credit.describeState())
+	if w.untilState == stateCredited {
+		w.finishWatch(credit.describeState(), nil)
+	} else {
+		w.sink.SendUpdate(credit.describeState())
+	}
 	return nil
 }
