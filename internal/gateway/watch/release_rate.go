@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// targetDelay is far below TCP's minimum retransmission timeout of 200 ms.
-	targetDelay = 50 * time.Millisecond
+	// targetDelay is just above congestedDelay, so that it also fits a link with a short queue.
+	targetDelay = 35 * time.Millisecond
 	// Without a measured rate, a release starts at its backlog per initialReleaseDuration, and doubles that every
 	// initialDoublingTime. Otherwise it doubles every doublingTime while the link's queue is below idleDelay.
 	initialReleaseDuration = 2 * time.Second
