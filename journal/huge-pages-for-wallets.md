@@ -1,4 +1,4 @@
-# Huge pages for the heaps of gateways and wallets
+# Huge pages for the heaps of simulated wallets
 
 ## Problem
 
@@ -21,5 +21,5 @@ A later profile of eight gateways on separate machines, at 22,600 wallets/s, sho
 
 ## Decision
 
-The second. The first can fail under strict overcommit, lets a page fault wait for the compaction of memory, and lets the kernel refill the memory that a quiet gateway has returned. The second adds at most a third to a block's
+The second, and only in the harness's wallet processes. The first can fail under strict overcommit, lets a page fault wait for the compaction of memory, and lets the kernel refill the memory that a quiet gateway has returned. The second adds at most a third to a block's
 resident memory, and leaves no advice behind. Validators do not use it, since [two earlier attempts](validator-cpu.md) gained nothing for them.

@@ -62,7 +62,7 @@ Equal processes of online wallets agree within 3%. Gateways and validators have 
 
 | Change | Online wallets | New wallets | Gateways | Kept |
 |---|---|---|---|---|
-| [Huge pages](huge-pages-for-wallets.md) | 0.97 | 0.89 | 1.03 | Yes |
+| [Huge pages](huge-pages-for-wallets.md) | 0.97 | 0.89 | 1.03 | For simulated wallets only |
 | Profile-guided optimization | 1.06 | 1.06 | 1.13 | No. Fewer processes shared that binary's pages, which may have hidden a gain. |
 | `GOGC` of 400 | 1.00 | 0.97 | | No |
 | No shrinking of stacks | 0.98 | 0.93 | | No |

@@ -212,7 +212,6 @@ func runServices(ctx context.Context, listener net.Listener, options Options, mi
 	}
 	routes.startTask(func(ctx context.Context) { gctuner.Run(ctx, func() bool { return ledgers.CheckCurrent() == nil }) })
 	routes.startTask(gctuner.ReleaseWhenQuiet)
-	routes.startTask(gctuner.UseHugePages)
 	if metricsListener != nil {
 		group.Go(func() error {
 			return telemetry.ServeMetrics(ctx, metricsListener, options.Registry, ledgers.CheckCurrent)

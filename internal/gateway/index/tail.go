@@ -29,8 +29,9 @@ const (
 	maxWriteDelay = 30 * time.Second
 	// smallGroupBytes is too little to be worth delaying.
 	smallGroupBytes = 64 << 10
-	// pushDuration lets the pushes of a block use the processors before the write does.
-	pushDuration = 500 * time.Millisecond
+	// pushDuration lets the pushes of a block use the processors before the write does. It also covers the other ledger's
+	// next block, which credits this one's transfers. See journal/gateways-on-separate-machines.md.
+	pushDuration = 4500 * time.Millisecond
 	// maxUnwrittenBytes stops the follower if the disk cannot keep up.
 	maxUnwrittenBytes = 512 << 20
 	// A written block stays for tailDuration, by which its transfers are normally settled, unless the newer ones have

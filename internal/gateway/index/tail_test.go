@@ -3,6 +3,8 @@ package index
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -127,4 +129,15 @@ func TestUnwrittenSettlementOfAMissingBlockCountsAsPending(t *testing.T) {
 	require.NoError(t, indexes[0].WriteTail())
 	require.Empty(t, indexes[0].ListUnwrittenBatchHeights())
 	require.Len(t, indexes[0].ListUnexplainedSettlements(), 1)
+}
+
+func TestLargeBlockIsWrittenAfterThePushesOfBothLedgers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const fasterBlockInterval, slowerBlockInterval = 2 * time.Second, 12 * time.Second
+		blocks := tail{{isComplete: true, byteCount: groupBytes, addedAt: time.Now()}}
+		time.Sleep(fasterBlockInterval + time.Second)
+		require.Positive(t, blocks.computeWriteDelay(), "the write is due during the pushes of the faster ledger's next block")
+		time.Sleep(slowerBlockInterval/2 - fasterBlockInterval - time.Second)
+		require.LessOrEqual(t, blocks.computeWriteDelay(), time.Duration(0), "the write has under half of the slower block interval left")
+	})
 }
