@@ -46,9 +46,9 @@ func (m *measurement) openClients() error {
 }
 
 // describeClientLinks returns what wallets and customers apply to their own connections. On several machines the
-// network is real, and they apply nothing.
-func (m *measurement) describeClientLinks() dialer.Links {
-	links := dialer.Links{Conditions: make(map[string]link.Conditions), StartTime: m.startTime}
+// network is real, and they apply nothing. startTime is zero until selectStartTime has aligned it.
+func (m *measurement) describeClientLinks(startTime time.Time) dialer.Links {
+	links := dialer.Links{Conditions: make(map[string]link.Conditions), StartTime: startTime}
 	if m.proxy != nil {
 		for _, process := range m.devnet.Processes {
 			links.Conditions[process.APIAddress] = m.plan.Scenario.GetLinkConditions(devnet.ClientName, process.Name)
@@ -66,7 +66,7 @@ func (m *measurement) startWallets(ctx context.Context) error {
 		NetworkPath:          m.unproxiedNetworkPath,
 		Checkpoints:          m.setChanges.GetCheckpoints(),
 		Profiler:             m.getProfiler(),
-		Links:                m.describeClientLinks(),
+		Links:                m.describeClientLinks(time.Time{}),
 		WalletsPerConnection: m.plan.Scenario.WalletsPerConnection,
 		ForwardsAddresses:    m.plan.Scenario.WalletsPerConnection > 1 || m.injector == nil,
 		ShardIndex:           m.plan.Shard.Index,
@@ -97,7 +97,7 @@ func (m *measurement) runCustomers(ctx context.Context) error {
 	for index, behavior := range behaviors {
 		processes.Go(func() (err error) {
 			counts[index], err = customer.Run(ctx, customer.Config{
-				Behavior: behavior, Index: index, NetworkPath: m.unproxiedNetworkPath, Links: m.describeClientLinks(),
+				Behavior: behavior, Index: index, NetworkPath: m.unproxiedNetworkPath, Links: m.describeClientLinks(m.startTime),
 				EndTime: m.startTime.Add(max(m.plan.Workload.Duration, minCustomerDuration)),
 			})
 			return err
