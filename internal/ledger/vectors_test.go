@@ -145,6 +145,7 @@ func TestPublishedVectorsMatchImplementation(t *testing.T) {
 	vectors["transfer_proofs"] = proofs
 	vectors["sequence_proofs"] = describeSequenceProofs(t)
 	vectors["payments"] = describePayments(t)
+	vectors["governance"] = describeGovernance(t)
 	requireVectors(t, vectorsPath, vectors)
 }
 

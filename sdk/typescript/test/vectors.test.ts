@@ -7,7 +7,7 @@ import { concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { base64, hex } from "@scure/base";
 import vectors from "../../../docs/test-vectors.json" with { type: "json" };
 import version1Vectors from "../../../internal/ledger/testdata/release-0.1.0-vectors.json" with { type: "json" };
-import { computeHash, encodeBytes, encodeString, encodeUint } from "../src/codec.ts";
+import { computeHash, encodeBytes, encodeString, encodeUint, SIGNATURE_SIZE } from "../src/codec.ts";
 import { decodeHeader, type Header, verifyHeader } from "../src/header.ts";
 import * as sdk from "../src/index.ts";
 import { formatAddress, parseAddress } from "../src/keys.ts";
@@ -146,6 +146,23 @@ await test("every operation decodes with its ID, and no damaged copy does", () =
   const { operation } = sdk.decodeSignedBytes(network, hex.decode(vectors.transfer.signed_bytes));
   assert.deepEqual(operation, { kind: "transfer", ...payment, ...transfer.transfer });
   assert.throws(() => sdk.decodeSignedBytes(network, hex.decode(vectors.transfer.transaction)), /trailing bytes/);
+});
+
+await test("every governance action decodes to the fields that the ledger executed", () => {
+  const governanceNetwork = sdk.parseNetwork(networkText.replace(vectors.network.network_id, vectors.governance.network_id));
+  // The vectors have names in snake case, and an integer is either a JSON number or a decimal string.
+  const normalizeFields = (fields: unknown): unknown => {
+    const text = JSON.stringify(fields, (_, value: unknown) => (typeof value === "bigint" || typeof value === "number" ? String(value) : value));
+    return JSON.parse(text.replace(/_([a-z])(?=\w*":)/g, (_, letter: string) => letter.toUpperCase()));
+  };
+  for (const { transaction, id, proposal, approvals } of vectors.governance.transactions) {
+    const signed = sdk.decodeTransaction(governanceNetwork, hex.decode(transaction));
+    assert.deepEqual(normalizeFields([signed.id, signed.operation]), normalizeFields([id, { kind: "governance", proposal, approvals }]));
+    const signedBytes = signed.encoded.subarray(0, -SIGNATURE_SIZE);
+    assert.deepEqual(sdk.decodeSignedBytes(governanceNetwork, signedBytes).operation, signed.operation);
+    for (const length of signedBytes.keys()) assert.throws(() => sdk.decodeSignedBytes(governanceNetwork, signedBytes.subarray(0, length)), { code: "malformed" });
+  }
+  assert.equal(new Set(vectors.governance.transactions.map(({ proposal }) => proposal.action)).size, 8);
 });
 
 await test("a k-of-n transaction needs its threshold of distinct keys", () => {
