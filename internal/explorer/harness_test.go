@@ -218,7 +218,7 @@ func (n *testNetwork) saveOnChannel(channelID uint64, denom string, timeoutHeigh
 	return n.executeOperations(transfer)
 }
 
-// executeGovernance executes the first governance operation of ledger.
+// executeGovernance executes operation on ledger. Its Sequence must be the ledger's next one.
 func (n *testNetwork) executeGovernance(ledger *client.Ledger, operation *protocol.Governance) {
 	n.t.Helper()
 	operation.NetworkID = ledger.Identity().NetworkID
