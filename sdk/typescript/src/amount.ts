@@ -26,7 +26,9 @@ export function parseAmount(text: string, { name, symbol, decimals }: DisplayUni
   const createError = (reason: string) => new RejectionError("invalid_field", `amount "${sanitizeText(text)}" ${reason}`);
   if (text.includes(",")) throw createError("has a comma; use a point for decimals, and no thousands separator");
   const [, integer = "", fraction = "", unit = ""] = AMOUNT_PATTERN.exec(text.trim()) ?? [];
-  if (!integer && !fraction) throw createError("is not a decimal number without a sign");
+  if (!integer && !fraction) throw createError("is not a decimal number without a sign or a separator");
+  // Every symbol and denom starts with a letter.
+  if (/^[\d._'’]/.test(unit)) throw createError("has a separator or a second point; use one point for decimals, and no thousands separator");
   const isDisplayUnit = !!symbol && ["", symbol.toLowerCase()].includes(unit.toLowerCase());
   if (!isDisplayUnit && unit && unit !== name) throw createError(`has another unit than ${symbol && `${symbol} or `}${name}`);
   if (isDisplayUnit && unit === name && decimals > 0) throw createError(`is ambiguous, since ${name} is both the denom and its symbol`);

@@ -181,7 +181,8 @@ export function selectRoute<Ledger extends { id: string }>([first, second]: Ledg
 
 /** Returns the ledger and the lowercase form of an address of network. Otherwise it throws a RejectionError that names the cause. */
 export function validateAddress({ ledgers }: Network, text: string): { ledgerId: string; address: string } {
-  const { ledgerId, address } = parseAddress(text);
+  // Text that is copied from a chat or a web page can have invisible format characters. The checksum covers the rest.
+  const { ledgerId, address } = parseAddress(text.replace(/\p{Cf}/gu, ""));
   selectRoute(ledgers, ledgerId);
   return { ledgerId, address: formatAddress(ledgerId, address) };
 }

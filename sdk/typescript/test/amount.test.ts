@@ -18,7 +18,7 @@ await test("parsing reverses formatting", () => {
 });
 
 await test("an ambiguous or inexact amount is refused with its cause", () => {
-  const causes = { "1,500": /comma/, "": /not a decimal/, ".": /not a decimal/, "-1": /not a decimal/, "1e3": /another unit/, "1 000": /another unit/, "1.2.3": /another unit/, "1 KES": /another unit/, "0.0000001": /6 decimals/, "1.5 uusd": /0 decimals/, ["9".repeat(78)]: /overflows/ };
+  const causes = { "1,500": /comma/, "": /not a decimal/, ".": /not a decimal/, "-1": /not a decimal/, "1e3": /another unit/, "1 000": /separator/, "1.000.000": /separator/, "1'000": /separator/, "1_000 uusd": /separator/, "1 KES": /another unit/, "0.0000001": /6 decimals/, "1.5 uusd": /0 decimals/, ["9".repeat(78)]: /overflows/ };
   for (const [text, message] of Object.entries(causes)) assert.throws(() => parseAmount(text, usd), { code: "invalid_field", message }, text);
   assert.throws(() => parseAmount("1.5", unnamed), /0 decimals/);
   assert.throws(() => parseAmount("1 usd", { ...usd, name: "usd" }), /ambiguous/);

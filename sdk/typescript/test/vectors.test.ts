@@ -185,6 +185,7 @@ await test("a version 1 transaction decodes only on a network that began at vers
 await test("an address is valid only with its checksum and a ledger of the network", () => {
   const { sender } = vectors.transfer;
   assert.deepEqual(sdk.validateAddress(network, `\uFEFF ${sender.toUpperCase()}\r\n`), { ledgerId: "kestrel", address: sender });
+  assert.equal(sdk.validateAddress(network, `\u200E${sender.slice(0, 20)}\u00AD${sender.slice(20)}\u200B`).address, sender);
   assert.throws(() => sdk.validateAddress(network, formatAddress("other", parseAddress(sender).address)), { code: "wrong_ledger" });
   for (const text of ["", sender.slice(0, -1), `K${sender.slice(1)}`, formatAddress("kestrel", new Uint8Array(19))]) assert.throws(() => sdk.validateAddress(network, text), { code: "invalid_field" });
 });
