@@ -46,7 +46,8 @@ export function showError(form: HTMLFormElement, message: string): void {
 export function describeError(error: unknown): string {
   if (error instanceof UnavailableError || (error instanceof DOMException && error.name === "TimeoutError")) return "The network does not answer. Nothing was sent, so try again.";
   const message = error instanceof RejectionError ? error.message.slice(`${error.code}: `.length) : (error as Error).message;
-  return `${capitalize(message)}.`;
+  // The page has no way to confirm an unusual payment.
+  return `${capitalize(message.replace(/; set confirmUnusual .*/, ""))}.`;
 }
 
 export function capitalize(text: string): string {

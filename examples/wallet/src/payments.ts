@@ -9,7 +9,7 @@
 //  - Nothing is submitted that is not stored, and nothing is signed again.
 //  - A payment is finished only by a proof. A rejection or a timeout is only shown as a reason.
 
-import { type Client, type Denom, formatAmount, getAddress, type Network, parseAmount, RejectionError, type Signer, type Status, validateAddress } from "@proofrelay/client";
+import { type Client, type Denom, formatAmount, getAddress, type Network, parseAmount, RejectionError, type SignedTransaction, type Signer, type Status, validateAddress } from "@proofrelay/client";
 import { type Intent, isFinished, type Payment, type Store } from "./store.ts";
 
 export const REQUEST_TIMEOUT_MS = 20_000;
@@ -64,8 +64,9 @@ export class Payments {
     const balance = amounts.get(denom.name) ?? 0n;
     const amount = requestedAmount ?? balance - fee;
     if (amount <= 0n || amount + fee > balance) throw new Error(`your balance of ${formatAmount(balance, denom)} does not cover the amount and the fee of ${formatAmount(fee, denom)}`);
-    const payments = await this.#store.listPayments();
     const intent = { id, ledgerId, receiver, unit: { name: denom.name, symbol: denom.symbol, decimals: denom.decimals }, amount, fee, memo };
+    await this.#checkIntent(publicKey, intent, options.signal);
+    const payments = await this.#store.listPayments();
     const similar = payments.findLast((payment) => payment.sender === sender && isSimilar(payment, intent));
     return { intent, sender, arrivalTime, paymentCount: payments.length, similar };
   }
@@ -77,9 +78,7 @@ export class Payments {
 
   /** Signs and stores the payment, unless signal aborts first. The store's announcement then makes each tab call followUnfinished. */
   async confirmReview(signer: Signer, { intent, sender, paymentCount }: Review, signal: AbortSignal): Promise<void> {
-    const request = { ...intent, denom: intent.unit.name };
-    const isSend = validateAddress(this.#network, intent.receiver).ledgerId === intent.ledgerId;
-    const { id, encoded } = await (isSend ? this.#client.signSend(signer, request, { signal }) : this.#client.signTransfer(signer, request, { signal }));
+    const { id, encoded } = await this.#signIntent(signer, intent, signal);
     signal.throwIfAborted();
     await this.#store.addPayment({ ...intent, index: paymentCount, sender, confirmationTime: new Date(), encoded, transactionId: id, state: "pending" });
   }
@@ -90,6 +89,20 @@ export class Payments {
       this.#followedIndexes.add(payment.index);
       void this.#followPayment(payment);
     }
+  }
+
+  /** Runs every check of signing, and stops before the signature. So the user learns of a refusal before entering the password. */
+  async #checkIntent(publicKey: Uint8Array, intent: Intent, signal: AbortSignal): Promise<void> {
+    const stopError = new Error("the checks have passed");
+    await this.#signIntent({ publicKey, sign: () => Promise.reject(stopError) }, intent, signal).catch((error: unknown) => {
+      if (error !== stopError) throw error;
+    });
+  }
+
+  #signIntent(signer: Signer, intent: Intent, signal: AbortSignal): Promise<SignedTransaction> {
+    const request = { ...intent, denom: intent.unit.name };
+    const isSend = validateAddress(this.#network, intent.receiver).ledgerId === intent.ledgerId;
+    return isSend ? this.#client.signSend(signer, request, { signal }) : this.#client.signTransfer(signer, request, { signal });
   }
 
   async #followPayment({ index, encoded }: Payment): Promise<void> {

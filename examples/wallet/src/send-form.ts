@@ -1,6 +1,6 @@
 // The form of a payment, and the dialog that reviews it.
 
-import { formatAmount } from "@proofrelay/client";
+import { type Denom, formatAmount } from "@proofrelay/client";
 import type { Funds } from "./account.ts";
 import { capitalize, createElement, describeError, getElement, handleClick, handleSubmit, showError, updateChildren } from "./dom.ts";
 import { decryptKey, type EncryptedKey } from "./encrypted-key.ts";
@@ -44,10 +44,19 @@ export class SendForm {
     const selected = this.#findSelected();
     const isKept = selected && this.#amount.value !== "" && !funds.some((other) => formatValue(other) === formatValue(selected));
     this.#funds = isKept ? [...funds, selected] : funds;
-    const options = this.#funds.map((entry) => new Option(`${entry.denom.symbol || entry.denom.name} on ${capitalize(entry.ledgerId)}`, formatValue(entry)));
+    const options = this.#funds.map((entry) => new Option(`${formatUnit(entry.denom)} on ${capitalize(entry.ledgerId)}`, formatValue(entry)));
     updateChildren(this.#select, options.length > 0 ? options : [new Option("No funds yet", "")]);
     if (selected && this.#funds.some((other) => formatValue(other) === formatValue(selected))) this.#select.value = formatValue(selected);
     this.#showUnit();
+    if (selected) this.#clearOutdatedAmount(selected.denom);
+  }
+
+  /** A voucher is in base units while its home ledger is unreachable, so the same number can come to mean a million times more. */
+  #clearOutdatedAmount(previous: Denom): void {
+    const current = this.#findSelected()?.denom;
+    if (!current || !/\d/.test(this.#amount.value) || (current.symbol === previous.symbol && current.decimals === previous.decimals)) return;
+    this.#amount.value = "";
+    showError(this.#form, `The unit has changed from ${formatUnit(previous)} to ${formatUnit(current)}. Enter the amount again.`);
   }
 
   #findSelected(): Funds | undefined {
@@ -56,7 +65,7 @@ export class SendForm {
 
   #showUnit(): void {
     const denom = this.#findSelected()?.denom;
-    this.#amount.placeholder = denom ? `In ${denom.symbol || denom.name}` : "";
+    this.#amount.placeholder = denom ? `In ${formatUnit(denom)}` : "";
   }
 
   async #reviewPayment(): Promise<void> {
@@ -94,6 +103,10 @@ export class SendForm {
     this.#dialog.close();
     getElement("payments", HTMLElement).scrollIntoView({ block: "nearest" });
   }
+}
+
+function formatUnit({ symbol, name }: Denom): string {
+  return symbol || name;
 }
 
 function formatValue({ ledgerId, denom }: Funds): string {

@@ -7,6 +7,7 @@ import { test } from "node:test";
 import type { Page } from "playwright-core";
 import vectors from "../../../docs/mnemonic-vectors.json" with { type: "json" };
 import * as sdk from "../../../sdk/typescript/src/index.ts";
+import { formatAddress } from "../../../sdk/typescript/src/keys.ts";
 import { restoreSeed } from "../../../sdk/typescript/src/mnemonic.ts";
 import { launchBrowser } from "../../../sdk/typescript/test/browser.ts";
 import { startDevnet } from "../../../sdk/typescript/test/harness.ts";
@@ -129,6 +130,31 @@ await test("the wallet in a browser", { timeout: 600_000 }, async (context) => {
       await submitDraft(page, to, amount);
       await waitForAlert(page, cause);
     }
+  });
+
+  await context.test("a payment that signing would refuse is refused before the password", async () => {
+    await submitDraft(page, formatAddress("osprey", new Uint8Array(20)), "1");
+    await waitForAlert(page, "from which nobody can spend.");
+    await page.getByLabel("Memo").fill("ü".repeat(129));
+    await submitDraft(page, createReceiver("kestrel"), "1");
+    await waitForAlert(page, "at most 256 bytes");
+    assert.equal(await page.getByRole("dialog").count(), 0);
+  });
+
+  await context.test("an amount is cleared when the unit of its token changes", async () => {
+    // A voucher is shown in base units while its home ledger is unreachable.
+    let isKestrelBlocked = true;
+    const isKestrelUrl = (url: URL) => url.pathname.startsWith("/kestrel/") || network.ledgers[0].endpoints.includes(url.origin);
+    const tab = await openTab((created) => Promise.all([
+      created.routeWebSocket(/./, (socket) => socket.close()),
+      created.route(isKestrelUrl, (route) => (isKestrelBlocked ? route.abort() : route.continue())),
+    ]));
+    await tab.getByLabel("Pay with").selectOption({ label: "kestrel/uusd on Osprey" });
+    await tab.getByLabel("Amount").fill("2");
+    isKestrelBlocked = false;
+    await waitForAlert(tab, "The unit has changed from kestrel/uusd to USD");
+    assert.equal(await tab.getByLabel("Amount").inputValue(), "");
+    await tab.close();
   });
 
   await context.test("the keyboard alone makes a transfer with the quoted fee, and its memo stays text", async () => {
