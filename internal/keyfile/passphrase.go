@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"strings"
+	"unicode"
 
 	"golang.org/x/term"
 
@@ -14,6 +15,8 @@ import (
 
 // PassphraseVariable is the environment variable that can hold the passphrase.
 const PassphraseVariable = "PROOFRELAY_PASSPHRASE"
+
+const maxMnemonicWords = 24
 
 // ErrNoPassphrase reports that no source supplied a non-empty passphrase.
 var ErrNoPassphrase = errors.New("no passphrase: pass a passphrase file, set " + PassphraseVariable + " or type one in a terminal")
@@ -78,19 +81,30 @@ func promptPassphrase(prompts []string) (passphrase string, err error) {
 	return passphrase, err
 }
 
-// PromptMnemonic reads lines from the terminal without echo, up to an empty one. The remaining lines of a pasted
-// mnemonic would otherwise reach the shell.
+// PromptMnemonic reads words from the terminal without echo.
 func PromptMnemonic() (mnemonic string, err error) {
-	err = runHiddenPrompts("mnemonic", func(terminal *term.Terminal) error {
-		for prompt := "Words (hidden; end with an empty line): "; ; prompt = "" {
-			line, err := terminal.ReadPassword(prompt)
-			if err != nil || (line == "" && mnemonic != "") {
-				return err
-			}
-			mnemonic = strings.TrimSpace(mnemonic + " " + line)
-		}
+	err = runHiddenPrompts("mnemonic", func(terminal *term.Terminal) (readErr error) {
+		mnemonic, readErr = readMnemonicLines(terminal)
+		return readErr
 	})
 	return mnemonic, err
+}
+
+// readMnemonicLines reads up to an empty line that follows maxMnemonicWords words, or up to a line with only a point. An earlier
+// empty line can be part of a pasted mnemonic. Its remaining lines would reach the shell, and its start can be another valid mnemonic.
+func readMnemonicLines(terminal *term.Terminal) (mnemonic string, _ error) {
+	for prompt := "Words (hidden; end with an empty line): "; ; {
+		line, err := terminal.ReadPassword(prompt)
+		line = strings.TrimSpace(line)
+		wordCount := len(strings.FieldsFunc(mnemonic, func(character rune) bool { return !unicode.IsLetter(character) }))
+		if err != nil || line == "." || (line == "" && wordCount >= maxMnemonicWords) {
+			return mnemonic, err
+		}
+		mnemonic = strings.TrimSpace(mnemonic + " " + line)
+		if prompt = ""; line == "" {
+			prompt = fmt.Sprintf(`%d of %d words (enter more, or "." if there are none): `, wordCount, maxMnemonicWords)
+		}
+	}
 }
 
 // runHiddenPrompts calls prompt in raw mode, in which Ctrl-C ends a read, so the terminal's echo is always restored.
