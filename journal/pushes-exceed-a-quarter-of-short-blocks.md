@@ -8,4 +8,4 @@
 
 **Fix.** Without congestion, the pacer releases the rest at a quarter of the longer interval. Default intervals are unaffected.
 
-**Test.** `TestPacedQueueFinishesWithinAQuarterOfAShortBlockInterval`.
+**Test.** Commit 690a2f64 redesigned the pacer, and removed the test of this bound.
