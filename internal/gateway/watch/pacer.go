@@ -20,7 +20,7 @@ const (
 	minMeasuredShare = 4
 	// reservationDuration outlasts the gaps between two signs of congestion.
 	reservationDuration = 500 * time.Millisecond
-	// minWatchLimit keeps a lasting false signal from lowering the limit further with each block.
+	// minWatchLimit keeps a forged signal from lowering the limit further with each block.
 	minWatchLimit = 256
 )
 
@@ -40,8 +40,8 @@ type Path interface {
 //
 // The measured rate has two more uses. A long release reserves the link, so that admission and release alternate. And
 // GetWatchLimit bounds the next release, because a wallet's results take more bytes than its admission, so a link admits
-// more wallets than it can finish. A release that finds the link free discards the measurement, so a false signal
-// outlasts its cause by at most one block. See journal/path-congestion.md and journal/push-at-once.md.
+// more wallets than it can finish. The measurement is discarded by a release that finds the link free, and by one whose
+// minimum rate does not end the delay. See journal/path-congestion.md and journal/push-at-once.md.
 type Pacer struct {
 	*Queue
 	// blockInterval is that of the slower ledger.
@@ -125,7 +125,7 @@ func (p *Pacer) runPacedRelease() {
 		allowance += controller.computeAllowance(backlog, delay, time.Since(stepStart))
 		elapsed := time.Since(startTime)
 		if controller.wasCongested && elapsed >= minMeasurementDuration && controller.peakBacklog >= minMeasuredBacklog {
-			p.linkRate.Store(int64(float64(totalCount) / elapsed.Seconds()))
+			p.recordLinkRate(&controller, float64(totalCount)/elapsed.Seconds())
 		}
 		if delay > congestedDelay {
 			deadline = time.Now().Add(shortDuration)
@@ -140,4 +140,11 @@ func (p *Pacer) runPacedRelease() {
 	if !controller.wasCongested && float64(totalCount) > 2*controller.linkRate*minMeasurementDuration.Seconds() {
 		p.linkRate.Store(0)
 	}
+}
+
+func (p *Pacer) recordLinkRate(controller *rateController, meanRate float64) {
+	if controller.isAtMinRate {
+		meanRate = 0
+	}
+	p.linkRate.Store(int64(meanRate))
 }

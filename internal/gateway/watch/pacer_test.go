@@ -137,18 +137,24 @@ func TestPacedReleaseFinishesSoonWithoutCongestion(t *testing.T) {
 	}
 }
 
-func TestFalseSignalDelaysOneReleaseForABoundedTimeAndIsThenForgotten(t *testing.T) {
+func TestLastingFalseSignalDelaysAReleaseForABoundedTimeAndSetsNoLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		path := new(fakePath)
-		pacer := newPacingPacer(blockInterval, path)
-		path.setForgedDelay(time.Second)
+		path := &fakePath{forgedDelay: time.Second}
+		pacer := NewPacer(1, blockInterval, path, countNoWatches)
 		result := runRelease(t, pacer, path, 10_000)
 		require.Greater(t, result.duration, 2*blockInterval*9/10)
 		require.LessOrEqual(t, result.duration, 2*blockInterval+paceInterval)
-		require.Less(t, result.reservedDuration, result.duration)
+		require.Less(t, result.reservedDuration, blockInterval/4)
+		require.Equal(t, math.MaxInt, pacer.GetWatchLimit())
+	})
+}
 
-		path.setForgedDelay(0)
-		require.LessOrEqual(t, runRelease(t, pacer, path, pacer.GetWatchLimit()).duration, 3*time.Second)
+func TestReleaseOnAFreeLinkLiftsTheLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		path := new(fakePath)
+		pacer := newPacingPacer(blockInterval, path)
+		pacer.linkRate.Store(slowLinkRate)
+		require.LessOrEqual(t, runRelease(t, pacer, path, pacer.GetWatchLimit()).duration, blockInterval/4)
 		require.Equal(t, math.MaxInt, pacer.GetWatchLimit())
 	})
 }

@@ -30,6 +30,8 @@ type rateController struct {
 	rate         float64
 	peakBacklog  int
 	wasCongested bool
+	// isAtMinRate means that slowing down has not ended the delay, so the release is not its cause.
+	isAtMinRate bool
 }
 
 // getInitialBurst returns the number of tasks that run before the first measurement.
@@ -60,6 +62,7 @@ func (c *rateController) computeAllowance(backlog int, delay, elapsed time.Durat
 		c.rate *= math.Exp(integralGain * max(headroom, -targetDelay.Seconds()) * elapsed.Seconds())
 	}
 	c.wasCongested = c.wasCongested || isCongested
+	c.isAtMinRate = c.rate <= minRate && isCongested
 	c.rate = max(min(c.rate, float64(c.peakBacklog)/paceInterval.Seconds()), minRate)
 	return max(c.rate*(1+proportionalGain*headroom), minRate) * elapsed.Seconds()
 }
