@@ -85,7 +85,7 @@ Two one-core gateways served new TLS wallets, with 4+4 validators on a shared ma
 | 100, directly afterwards | 100 | 7 of 1,200 | 13.9 |
 
 So at twice the capacity the gateways finished 124% of it on time, and no wallet failed. The rate exceeds the capacity because refusals begin in the seconds after a block, while the rest of the interval still has CPU time.
-The second run had slightly faster code and ten cores instead of eight. The first run's wallets used over two thirds of their six cores on average, which may explain its last row.
+The second run had slightly faster code and ten cores instead of eight. The first run's wallets shared six cores with the validators, which may explain its last row.
 
-The longer accept queue was suspected of spending handshakes on clients that had left. A scratch build read the TCP state of every connection that had waited over 100 ms. At one gateway, about 1,900 of 55,000 served
+The longer accept queue was suspected of spending handshakes on clients that had left. A scratch build read the TCP state of every connection that had waited over 100 ms. At one gateway, about 1,900 of some 55,000 served
 connections had, and none of their clients had closed. The queue serves the newest first, and shed its first connection 3 s into the overload, after which 500 ms applied. So nothing was changed.

@@ -117,13 +117,15 @@ Counts per second of bytes, drops and dials showed three causes.
 
 ### Decision
 
-- A proportional-integral controller holds the link's queue at 50 ms during a release, and measures the rate of results. The delay is the lower quartile of the latest 16 clients' handshakes, which replaces the score.
+- A proportional-integral controller holds the link's queue at a target, first 50 ms and now 35 ms, during a release, and measures the rate of results. The delay is the lower quartile of the latest 16 clients' handshakes, which replaces the score.
 - While the backlog exceeds 3 s of that rate and the link is congested, the listener refuses all but 10 connections per second.
 - The limit of watches falls to 12 s of that rate. It is the existing limit, so one client still gets at most half of it.
 - The Go SDK waits 1.5 round trips before its ClientHello if it was just refused, or if its TCP handshake took 30 ms longer than its fastest. A refusal then needs no large packet.
 
-One client contributes one of the 16 samples, so a false signal needs 13 addresses. It can then stretch a release to 24 s and halve the limit with each block, down to 256. The first release without congestion lifts the limit.
-Unlike before, such a signal also refuses clients whose own handshakes are fast. None of the gateway's rules applies until a congestion is seen.
+One client contributes one of the 16 samples, so a false signal needs 13 addresses. It can then stretch a release to 24 s, where the bound was 12 s before. An independent reviewer (a model) showed that
+the first version also halved the limit with each block, because it took its own minimum rate for the link's. A release at that rate now discards the measurement, and so does one without congestion.
+By reading, 13 addresses whose delay follows the gateway's pace can still imitate a slow link, and so cause the refusal of clients whose own handshakes are fast.
+The round trips of the sockets that have just got a result would be harder to forge. That signal was not built. None of the gateway's rules applies until a congestion is seen.
 
 ### Results
 
@@ -135,15 +137,26 @@ Unlike before, such a signal also refuses clients whose own handshakes are fast.
 | 370/s | Without the lower limit of watches | 180 | 16.2 |
 | 370/s | With a limit of 10 s instead of 12 | 149 | 14.5 |
 | 370/s | Without the SDK's wait | 163 | 14.5 |
-| 456/s | Before | 162 | 21.2 |
+| 456/s | Before | 162, 167 | 21.2, 27.8 |
 | 456/s | All four changes | 162, 163 | 15.2, 14.6 |
 | 456/s | With a limit of 15 s | 166 | 16.3 |
 | 456/s | Without the SDK's wait | 79, 100 | 20.9, 20.8 |
+| 1,370/s at 15 Mbit/s | All four changes | 491 | 16.1 |
 | 740/s | All four changes | 89 | 25.7 |
 | 740/s | Without the SDK's wait | 27 | 35.4 |
 
-At 456/s, wallets of the first block after the load had p99 14.0 s, and 20 to 24% of them were refused, against 51% before. In the next block 2 to 5% were.
-So at twice its capacity in bytes, the link finishes on time 94% of the best rate that any run finished on time, but 71% of what its bytes allow. The rest goes to refusals, to admitted probes, and to the
+Three later changes follow, cumulatively, at 456/s. A harness that delays each balance read by a moment exposed the first. A result that is released over 2 s late already has its acknowledgement, so the gateway sent
+the credit and then a second proof. The wallet left after the first, which closed its connection, and its balance read was refused like a new wallet.
+
+| Change | Credited per second | p99 s | Unfinished wallets |
+|---|---|---|---|
+| That harness | 140 | 15.8 | 7 |
+| A watch until the credit ends with it | 180, 182, 177 | 14.6, 15.0, 14.6 | 0 |
+| A target of 35 ms instead of 50 | 175, 177, 172 | 15.0, 15.0, 15.6 | 0 |
+| The minimum rate discards the measurement | 175, 175, 178 | 16.2, 17.3, 15.6 | 0 |
+
+Wallets of the first block after the load had p99 14.0 to 14.2 s, and with the last change 26 to 41% of them were refused, against over half before. In the next block up to 6% were.
+The best rate that any load finished within 15 s was 184/s, at 370/s offered. So at twice its capacity in bytes, the link finishes 95% of that, with one block of twelve above 17 s, but only three quarters of what its bytes allow. The rest goes to refusals, to admitted probes, and to the
 seconds in which the limit of watches is reached and the link is nearly idle.
 
 ### What failed
@@ -154,13 +167,15 @@ seconds in which the limit of watches is reached and the link is nearly idle.
 | Refuse everyone during any congested release | With an unlimited inbound direction, 178/s at p99 14.3 s from the third block on. But it refused a third of the wallets at 100/s. |
 | Double the rate every 150 ms whenever the queue is short | It overshot fourfold, because the signal is about 150 ms late. With a measured rate it now doubles every 700 ms. |
 | Wait before the ClientHello only after a refusal | The probes of overdue wallets still filled the inbound direction for 3 s. |
-| Never release more slowly than the backlog in 12 s | At 456/s after a light load, 135/s against 140/s, and no help without the SDK's wait. |
+| Never release more slowly than the backlog in 12 s | At 456/s after a light load, 135/s against 140/s, and 46/s at p99 34 s without the SDK's wait. |
 
 ### What remains
 
-- **Clients that do not wait.** Browsers and older SDKs send each ClientHello at once. If all clients do, then at 456/s the new gateway is as late as the old one and finishes only half to two thirds as many.
+- **Clients that do not wait.** Browsers and older SDKs send each ClientHello at once. If all clients do, then at 456/s the first version was as late as the old gateway and finished only half to two thirds as many. That was not measured again.
   The pacer cannot tell an inbound queue from an outbound one, and slows down in vain. A refusal at the SYN would be cheap for them too, but clients take that for an outage. It was not built.
-- **A jump from idle.** Without an earlier congestion the first release is not paced, and its wallets need twice the interval. At 456/s the first three blocks had p99 98, 32 and 18 s, and later ones at most 16.4 s.
+- **A jump from idle.** Without an earlier congestion the first release is not paced, and its wallets need twice the interval. At 456/s the first three blocks had p99 77, 32 and 21 s, and later ones at most 15.7 s.
   At 370/s, the first block had 72 s before and 77 s after. Pacing every release gave it 22 s, but costs every free link [0.3 s](push-at-once.md).
-- **A short queue.** With 64 ms of queue, 456/s gave p99 87 s with 107 unfinished wallets, against 91 s with 2,293 before.
+- **A short queue.** With 64 ms of queue, 456/s gives p99 88 s with 360 unfinished wallets. Before the redesign it was 91 s with 2,293, in a run that other load disturbed.
+  The target of 35 ms had lowered it from 87 to 22 s, and the defense against a false signal undid that, probably because a brief visit to the minimum rate discards a true measurement.
+  Discarding it only after most of a release was at that rate might keep both gains. It was not tried.
 - **Online wallets** were not measured. The first watch of an open socket is never refused, so nothing limits them to the link's rate.
