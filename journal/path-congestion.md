@@ -101,6 +101,10 @@ wallet's outgoing bytes, and the block then released more than the link could se
 
 ## Giving results priority
 
+**The gateway's part of this design was reverted**, so the decision at the top of this file still describes the gateway. The design kept wallets on time, but 13 addresses could forge its signal, and make a gateway refuse
+clients whose own handshakes are fast. That would have been a new assumption about customers. On separate machines, one run beside a collapse also had p99 43 s with its first version, against 15.5 s without it.
+Commits 690a2f64, 6f00848e and 7f6a9369 have the code. The SDK's wait before its ClientHello and the end of a watch at a skipped credit were kept.
+
 ### Method and capacity
 
 Three gateways each have 5 Mbit/s in each direction, an MTU of 1,500 and a queue of 150 kB, which is 240 ms. The load is 100 wallets/s for 24 s, the offered rate for 48 s, and then 100/s again.
@@ -115,7 +119,7 @@ Counts per second of bytes, drops and dials showed three causes.
 2. The pacer slowed down at a delay of 30 ms, and the listener refused only between 30 and 130 ms. So new connections had priority over results, and a third of them were probes of overdue wallets.
 3. With 370 wallets/s offered there were 1,100 to 1,800 dials/s. Each refused one carried 1.7 kB inbound, which filled that direction too. The round trip then exceeded TCP's retransmission timeout.
 
-### Decision
+### Design
 
 - A proportional-integral controller holds the link's queue at a target, first 50 ms and now 35 ms, during a release, and measures the rate of results. The delay is the lower quartile of the latest 16 clients' handshakes, which replaces the score.
 - While the backlog exceeds 3 s of that rate and the link is congested, the listener refuses all but 10 connections per second.
@@ -169,7 +173,7 @@ seconds in which the limit of watches is reached and the link is nearly idle.
 | Wait before the ClientHello only after a refusal | The probes of overdue wallets still filled the inbound direction for 3 s. |
 | Never release more slowly than the backlog in 12 s | At 456/s after a light load, 135/s against 140/s, and 46/s at p99 34 s without the SDK's wait. |
 
-### What remains
+### What the design left open
 
 - **Clients that do not wait.** Browsers and older SDKs send each ClientHello at once. If all clients do, then at 456/s the first version was as late as the old gateway and finished only half to two thirds as many. That was not measured again.
   The pacer cannot tell an inbound queue from an outbound one, and slows down in vain. A refusal at the SYN would be cheap for them too, but clients take that for an outage. It was not built.

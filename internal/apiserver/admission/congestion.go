@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"math"
 	"net/netip"
-	"slices"
 	"sync"
 	"time"
 
@@ -18,9 +17,15 @@ const (
 	// open a wallet's socket still end before the SDK hedges them with another connection.
 	minDelayLimit = 30 * time.Millisecond
 	maxDelayLimit = 130 * time.Millisecond
-	// The path's delay is one that over three quarters of the latest sampleCount clients have had within sampleLifetime.
-	sampleCount    = 16
-	sampleLifetime = time.Second
+	// A handshake adds 1 to the congestion score if it is delayed by over minDelayLimit, and otherwise subtracts
+	// undelayedWeight. So the score reaches congestedScore only while over three quarters of all clients are delayed.
+	undelayedWeight = 3
+	congestedScore  = 16
+	// scoreLifetime is how long after the latest handshake the score describes the path.
+	scoreLifetime = 500 * time.Millisecond
+	// Congestion delays every wallet's pushes, so it also needs minDelayedClients within delayedClientLifetime.
+	minDelayedClients     = 8
+	delayedClientLifetime = 2 * time.Second
 	// minAcceptRate is the connections per second that no delay refuses, since so few cannot be its cause.
 	minAcceptRate = 10
 	// baselineDriftDivisor raises a baseline by 1 ms per second, so that a longer route does not count as a queue forever.
@@ -38,23 +43,17 @@ const (
 // The kernel times each TCP handshake. Its delay is the excess over the baseline, the shortest recent round trip from
 // the client's network. A client is refused only if most handshakes are delayed and its own is too. So neither a
 // distant client nor one with a slow link looks like congestion, and one that delays its handshakes on purpose cannot
-// cause the refusal of another.
-//
-// The exception is a reservation: while a block's results need the whole path, every client is refused.
+// cause the refusal of an undelayed one.
 //
 // See journal/path-congestion.md.
 type congestionFilter struct {
 	mutex        sync.Mutex
 	baselines    *simplelru.LRU[netip.Prefix, baseline]
+	score        int
+	scoreTime    time.Time
 	spareAccepts *rate.Limiter
-	// samples has only the latest handshake of each client, so that one client cannot forge a delay.
-	samples        *simplelru.LRU[netip.Addr, delaySample]
-	reservationEnd time.Time
-}
-
-type delaySample struct {
-	delay         time.Duration
-	handshakeTime time.Time
+	// delayTimes has the latest delayed handshake of each of the latest minDelayedClients clients.
+	delayTimes *simplelru.LRU[netip.Addr, time.Time]
 }
 
 type baseline struct {
@@ -64,45 +63,34 @@ type baseline struct {
 
 func newCongestionFilter() *congestionFilter {
 	baselines, _ := simplelru.NewLRU[netip.Prefix, baseline](maxBaselineCount, nil) // The capacity is valid.
-	samples, _ := simplelru.NewLRU[netip.Addr, delaySample](sampleCount, nil)
-	return &congestionFilter{baselines: baselines, samples: samples, spareAccepts: rate.NewLimiter(minAcceptRate, minAcceptRate)}
+	delayTimes, _ := simplelru.NewLRU[netip.Addr, time.Time](minDelayedClients, nil)
+	return &congestionFilter{baselines: baselines, delayTimes: delayTimes, spareAccepts: rate.NewLimiter(minAcceptRate, minAcceptRate)}
 }
 
-// GetPathDelay returns by how much most recent handshakes of c's shedding listener were delayed.
-func (c *Controller) GetPathDelay() time.Duration {
-	c.congestion.mutex.Lock()
-	defer c.congestion.mutex.Unlock()
-	return c.congestion.computePathDelay()
-}
+// IsPathCongested reports whether most recent handshakes of c's shedding listener were delayed.
+func (c *Controller) IsPathCongested() bool { return c.congestion.isCongested() }
 
-// ReservePath makes c's shedding listener refuse all but minAcceptRate connections per second, for duration.
-func (c *Controller) ReservePath(duration time.Duration) {
-	c.congestion.mutex.Lock()
-	defer c.congestion.mutex.Unlock()
-	c.congestion.reservationEnd = time.Now().Add(duration)
-}
-
-// computePathDelay needs the mutex.
-func (f *congestionFilter) computePathDelay() time.Duration {
-	var delays [sampleCount]time.Duration
-	for index, sample := range f.samples.Values() {
-		if time.Since(sample.handshakeTime) < sampleLifetime {
-			delays[index] = sample.delay
-		}
-	}
-	slices.Sort(delays[:])
-	return delays[sampleCount/4-1]
+func (f *congestionFilter) isCongested() bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	_, oldestTime, _ := f.delayTimes.GetOldest()
+	hasEnoughClients := f.delayTimes.Len() == minDelayedClients && time.Since(oldestTime) < delayedClientLifetime
+	return hasEnoughClients && f.score >= congestedScore && time.Since(f.scoreTime) < scoreLifetime
 }
 
 // admitHandshake records a handshake of address that took roundTrip, and reports whether to serve its connection.
 func (f *congestionFilter) admitHandshake(address netip.Addr, roundTrip time.Duration) bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	now := time.Now()
+	f.scoreTime = time.Now()
 	delay := roundTrip - f.updateBaseline(address, roundTrip)
-	f.samples.Add(address, delaySample{delay: delay, handshakeTime: now})
-	isDelayed := delay > minDelayLimit && f.computePathDelay() > minDelayLimit && delay > computeDelayLimit(address)
-	return (!isDelayed && !now.Before(f.reservationEnd)) || f.spareAccepts.Allow()
+	if delay <= minDelayLimit {
+		f.score = max(f.score-undelayedWeight, 0)
+		return true
+	}
+	f.delayTimes.Add(address, f.scoreTime)
+	f.score = min(f.score+1, 2*congestedScore)
+	return f.score < congestedScore || delay <= computeDelayLimit(address) || f.spareAccepts.Allow()
 }
 
 func (f *congestionFilter) updateBaseline(address netip.Addr, roundTrip time.Duration) time.Duration {

@@ -42,14 +42,14 @@ func TestRefusedShareGrowsWithTheDelayAndEndsWithIt(t *testing.T) {
 		filter := newCongestedFilter()
 		require.InEpsilon(t, handshakeCount/2, len(listAdmittedClients(filter, 0, nearRoundTrip+meanDelayLimit)), 0.1)
 		require.Empty(t, listAdmittedClients(filter, 0, nearRoundTrip+2*maxDelayLimit))
-		require.Equal(t, 2*maxDelayLimit, filter.computePathDelay())
+		require.True(t, filter.isCongested())
 
 		time.Sleep(time.Second)
-		require.Zero(t, filter.computePathDelay(), "the delay must expire without handshakes")
-		require.Len(t, listAdmittedClients(filter, 0, time.Second), minAcceptRate+sampleCount*3/4)
+		require.False(t, filter.isCongested(), "the score must expire without handshakes")
+		require.Len(t, listAdmittedClients(filter, 0, time.Second), minAcceptRate)
 
 		require.Len(t, listAdmittedClients(filter, 0, nearRoundTrip), handshakeCount)
-		require.Zero(t, filter.computePathDelay())
+		require.False(t, filter.isCongested())
 	})
 }
 
@@ -57,7 +57,7 @@ func TestDistantNetworkIsNotCongestion(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		filter := newCongestedFilter()
 		require.Len(t, listAdmittedClients(filter, 1, 400*time.Millisecond), handshakeCount)
-		require.Zero(t, filter.computePathDelay())
+		require.False(t, filter.isCongested())
 	})
 }
 
@@ -67,7 +67,7 @@ func TestSlowLinksOfTwoThirdsOfTheClientsAreNotCongestion(t *testing.T) {
 		for clientIndex := range handshakeCount {
 			roundTrip := nearRoundTrip + time.Duration(clientIndex%3)*time.Second
 			require.True(t, filter.admitHandshake(buildClientAddress(0, clientIndex), roundTrip))
-			require.Zero(t, filter.computePathDelay())
+			require.False(t, filter.isCongested())
 		}
 	})
 }
@@ -99,17 +99,7 @@ func TestOneClientsDelayedHandshakesAreNotCongestion(t *testing.T) {
 		listAdmittedClients(filter, 0, nearRoundTrip)
 		for range handshakeCount {
 			filter.admitHandshake(buildClientAddress(0, 0), time.Second)
-			require.Zero(t, filter.computePathDelay())
+			require.False(t, filter.isCongested())
 		}
-	})
-}
-
-func TestReservedPathRefusesUndelayedClientsUntilTheReservationEnds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		controller := NewController(DefaultLimits, nil)
-		controller.ReservePath(time.Second)
-		require.Len(t, listAdmittedClients(controller.congestion, 0, nearRoundTrip), minAcceptRate)
-		time.Sleep(time.Second)
-		require.Len(t, listAdmittedClients(controller.congestion, 0, nearRoundTrip), handshakeCount)
 	})
 }

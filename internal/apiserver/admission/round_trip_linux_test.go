@@ -21,10 +21,7 @@ func TestSheddingListenerResetsAConnectionWhoseHandshakeWasDelayed(t *testing.T)
 	listener := controller.NewSheddingListener(source, netip.Addr.IsLoopback)
 	defer listener.Close()
 	controller.congestion.mutex.Lock()
-	for clientIndex := range sampleCount {
-		// These samples do not expire during the test.
-		controller.congestion.samples.Add(buildClientAddress(0, clientIndex), delaySample{delay: time.Second, handshakeTime: time.Now().Add(time.Hour)})
-	}
+	controller.congestion.score = congestedScore
 	controller.congestion.mutex.Unlock()
 
 	socket, err := new(net.Dialer).DialContext(t.Context(), "tcp", source.Addr().String())

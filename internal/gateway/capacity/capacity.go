@@ -46,15 +46,13 @@ type Connections interface {
 
 // Limiter is safe for concurrent use. Its unit of weight is one watch on a wallet socket.
 type Limiter struct {
-	configuredWeight int
-	connections      Connections
-	refusals         prometheus.Counter
+	maxWeight   int
+	connections Connections
+	refusals    prometheus.Counter
 	// refusesAll implies isSaturated.
 	isSaturated, refusesAll atomic.Bool
 
-	mutex sync.Mutex
-	// maxWeight is configuredWeight, or less on a slow link.
-	maxWeight     int
+	mutex         sync.Mutex
 	totalWeight   int
 	clientWeights map[netip.Addr]int
 	// leases holds those that are neither released nor evicted.
@@ -65,11 +63,10 @@ type Limiter struct {
 func NewLimiter(maxWeight int, connections Connections, registerer prometheus.Registerer) *Limiter {
 	factory := promauto.With(registerer)
 	l := &Limiter{
-		configuredWeight: maxWeight,
-		maxWeight:        maxWeight,
-		connections:      connections,
-		clientWeights:    map[netip.Addr]int{},
-		leases:           map[*Lease]struct{}{},
+		maxWeight:     maxWeight,
+		connections:   connections,
+		clientWeights: map[netip.Addr]int{},
+		leases:        map[*Lease]struct{}{},
 		refusals: factory.NewCounter(prometheus.CounterOpts{
 			Name: "proofrelay_gateway_refused_watches_total",
 			Help: "Wallets and watches that were refused or evicted at the limit of watches, or refused for lack of CPU time.",
@@ -81,16 +78,9 @@ func NewLimiter(maxWeight int, connections Connections, registerer prometheus.Re
 	}, func() float64 {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
-		return float64(l.totalWeight) / float64(l.maxWeight)
+		return float64(l.totalWeight) / float64(maxWeight)
 	})
 	return l
-}
-
-// SetLinkLimit lowers the limit to the linkWeight that the network can finish, until the next call. It evicts nothing.
-func (l *Limiter) SetLinkLimit(linkWeight int) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.maxWeight = min(l.configuredWeight, linkWeight)
 }
 
 // Request describes the watch that needs a Lease.

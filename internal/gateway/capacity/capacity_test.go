@@ -133,14 +133,3 @@ func TestBacklogRefusesItsCauseFirstAndOthersOnlyIfItLasts(t *testing.T) {
 		})
 	}
 }
-
-func TestLinkLimitAppliesUntilItIsLiftedAndOneClientGetsHalfOfIt(t *testing.T) {
-	limiter := NewLimiter(100, &fakeConnections{maxPinCount: 1000}, nil)
-	limiter.SetLinkLimit(20)
-	require.Len(t, acquireLeases(limiter, 1, 100, nil), 10)
-	require.Len(t, acquireLeases(limiter, 2, 100, nil), 10)
-	require.False(t, limiter.AdmitWallet(getAddress(3)))
-
-	limiter.SetLinkLimit(1000)
-	require.Len(t, acquireLeases(limiter, 3, 100, nil), 50, "the configured limit still applies")
-}

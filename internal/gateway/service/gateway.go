@@ -50,11 +50,11 @@ func NewGateway(ledgers mirror.Pair, server *apiserver.Server, limiter *capacity
 		server:          server,
 		capacity:        limiter,
 		pushQueue:       watch.NewQueue(runtime.GOMAXPROCS(0)),
+		releaseQueue:    watch.NewPacer(runtime.GOMAXPROCS(0), longerInterval/4, server.Admission.IsPathCongested),
 		backgroundQueue: watch.NewQueue(max(runtime.GOMAXPROCS(0)/4, 1)),
 		watches:         watchSet{members: map[*Watch]struct{}{}},
 		batchProofs:     newBatchProofCache(),
 	}
-	g.releaseQueue = watch.NewPacer(runtime.GOMAXPROCS(0), longerInterval, server.Admission, g.watches.countWatches)
 	promauto.With(registerer).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "proofrelay_gateway_watches",
 		Help: "Clients that wait for a transaction.",

@@ -59,8 +59,7 @@ func (g *Gateway) Run(ctx context.Context) {
 	}
 	for poll.Sleep(ctx, progressCheckInterval) == nil {
 		g.batchProofs.removeObsolete()
-		g.releaseQueue.SampleDelay()
-		g.capacity.SetLinkLimit(g.releaseQueue.GetWatchLimit())
+		g.releaseQueue.SampleCongestion()
 		for watches := range slices.Chunk(g.watches.listWatches(), progressChunkLength) {
 			g.checkWatches(watches)
 		}
