@@ -101,9 +101,10 @@ wallet's outgoing bytes, and the block then released more than the link could se
 
 ## Giving results priority
 
-**The gateway's part of this design was reverted**, so the decision at the top of this file still describes the gateway. The design kept wallets on time, but 13 addresses could forge its signal, and make a gateway refuse
+**This design was reverted**, so the decision at the top of this file still describes the gateway. The design kept wallets on time, but 13 addresses could forge its signal, and make a gateway refuse
 clients whose own handshakes are fast. That would have been a new assumption about customers. On separate machines, one run beside a collapse also had p99 43 s with its first version, against 15.5 s without it.
-Commits 690a2f64, 6f00848e and 7f6a9369 have the code. The SDK's wait before its ClientHello and the end of a watch at a skipped credit were kept.
+Commits 690a2f64, 6f00848e, 7f6a9369 and 099e0a1f have the code. Only the end of a watch at a skipped credit was kept. With the old gateway, the SDK's wait before its ClientHello gave about 210/s
+at p99 34 to 38 s in three runs at 456/s, and most wallets were still refused two blocks after the load.
 
 ### Method and capacity
 

@@ -42,7 +42,6 @@ type HTTP struct {
 	tlsConfig   *tls.Config
 	hasGateways bool
 	connections connectionSet
-	refusals    refusalPredictor
 	// findProxy is nil if the caller has supplied a DialFunc.
 	findProxy func(*url.URL) (*url.URL, error)
 
@@ -76,7 +75,6 @@ func (t *HTTP) RoundTrip(request *http.Request) (*http.Response, error) {
 	}
 	response, err := send(request)
 	if isClosedByServer(request.Context(), err) {
-		t.refusals.recordRefusal()
 		// err is not wrapped, because Connect replaces any error that matches io.EOF.
 		err = fmt.Errorf("%w: %s", ErrRefused, err.Error())
 	}

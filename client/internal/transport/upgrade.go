@@ -9,7 +9,6 @@ import (
 	"math"
 	"net"
 	"net/http"
-	"time"
 )
 
 const (
@@ -35,13 +34,12 @@ type upgradedConnection struct {
 func (t *HTTP) sendUpgrade(request *http.Request) (*http.Response, error) {
 	ctx := request.Context()
 	address := net.JoinHostPort(request.URL.Hostname(), cmp.Or(request.URL.Port(), defaultPorts[request.URL.Scheme]))
-	dialStart := time.Now()
 	connection, err := t.connections.openConnection(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
 	stopWatching := context.AfterFunc(ctx, func() { _ = connection.Close() })
-	response, err := t.exchangeUpgrade(connection, request, t.refusals.computeResetTimeout(time.Since(dialStart)))
+	response, err := t.exchangeUpgrade(connection, request)
 	if !stopWatching() || err != nil {
 		_ = connection.Close()
 		return nil, cmp.Or(ctx.Err(), err)
@@ -49,12 +47,9 @@ func (t *HTTP) sendUpgrade(request *http.Request) (*http.Response, error) {
 	return response, nil
 }
 
-func (t *HTTP) exchangeUpgrade(connection net.Conn, request *http.Request, resetTimeout time.Duration) (*http.Response, error) {
+func (t *HTTP) exchangeUpgrade(connection net.Conn, request *http.Request) (*http.Response, error) {
 	stream, readSize := connection, plainReadSize
 	if request.URL.Scheme == "https" {
-		if err := waitForReset(connection, resetTimeout); err != nil {
-			return nil, err
-		}
 		config := cmp.Or(t.tlsConfig.Clone(), new(tls.Config))
 		config.ServerName = cmp.Or(config.ServerName, request.URL.Hostname())
 		config.NextProtos = []string{"http/1.1"}
