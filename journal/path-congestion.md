@@ -184,3 +184,11 @@ seconds in which the limit of watches is reached and the link is nearly idle.
   The target of 35 ms had lowered it from 87 to 22 s, and the defense against a false signal undid that, probably because a brief visit to the minimum rate discards a true measurement.
   Discarding it only after most of a release was at that rate might keep both gains. It was not tried.
 - **Online wallets** were not measured. The first watch of an open socket is never refused, so nothing limits them to the link's rate.
+
+### The limit after the revert
+
+The target is missed. Three runs at 456/s credited 208, 208 and 211/s, which is 92% of what the bytes allow, but the worst block had p99 32, 33 and 34 s. No wallet failed. Blocks alternate between about 80 and
+up to 390 admitted wallets per second. After the load, the first block had p99 19 s, and 85 to 90% of the wallets were refused for another 18 s, which is as long as the runs lasted.
+
+The two runs from before this work finished fewer wallets, but sooner: 162 and 167/s at 21 and 28 s. The cause of the difference was not isolated. A wallet now takes fewer bytes, so more are admitted in every other block,
+and the harness has changed too. The SDK's wait explains only about 3 s of it.
