@@ -21,6 +21,8 @@ The first runs with evidence for waits failed the rule `request-count`. About 35
 showed the stall. Each wallet then made 1.1 requests a second until the repair, most of them to validators. With that fixed, the 11 minute run's
 wallets make about five requests each, and the test allows one more per ten minutes.
 
+The five hours have not yet been completed with the fixes below.
+
 ## Why five hours failed
 
 The first full block after the repair credited the transfers of the first four hours, and the rest waited 12 s for the next. The halt had left 9,000 batches of about 50 packets,

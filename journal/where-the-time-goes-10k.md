@@ -39,7 +39,7 @@ The profiles are flat, except for TLS, which is 40% of a new wallet and 17% of t
 | Sharing the check of the certificate chain among one process's wallets | 2% | Taken later, as a check of an identical signature. It helps only the harness. |
 | No tips for an online wallet that has recent ones | Up to a fifth of an online transfer | Not taken. The check for a paused denom and the fee estimate would be stale. |
 | Holding new work at the gateway for 650 ms per burst, so that wallets verify first | None; it reorders | Not built. It would delay real wallets. The harness now [orders its own wallets' work](results-first-in-the-harness.md). |
-| Later probes for a wallet whose own process or gateway is slow, or that has waited through an outage | Only in an overload | Not tried. It is the likely cause of the collapse, and of the miss in `halt_with_crowd`. |
+| Later probes for a wallet whose own process or gateway is slow, or that has waited through an outage | Only in an overload | [Taken later](slow-wallets-blame-gateways.md). |
 
 ## The attempt to save a third
 
@@ -79,7 +79,25 @@ Its gateway CPU time was not compared with release 0.3.0 again.
 
 **Idle memory.** With huge pages, two gateways with 15,000 idle TLS wallets each had grown by 9.3 to 12.2 kB per wallet, from 12 to 60 s after the last handshake. Until the first release of the heap's headroom it was 23 to 26 kB.
 
+## At full size after these changes
+
+Each row is one run on the idle 32-core machine. The wait for the host includes one other scenario that followed. Release 0.3.0 was not run again.
+
+| Commit | Wait for the host, s | p50, p99, maximum s, worse direction | Retried | Wallets, gateways, validators, µs per transfer |
+|---|---|---|---|---|
+| 531e92b1: [timers that allow for the run queue](slow-wallets-blame-gateways.md), and the longer accept queue | 73 | 8.87, 14.34, 16.5 | 0 | 1,203, 811, 508 |
+| | 11 | 8.83, 14.40, 15.9 | 0 | 1,197, 785, 506 |
+| | 7 | 8.92, 14.38, 16.2 | 0 | 1,206, 795, 509 |
+| 099e0a1f: also the savings above, and the harness's ordering | 24 | 8.70, 14.24, 15.7 | 0 | 1,063, 752, 499 |
+| | 768 | 9.46, 16.91, 40.9 | 4,105 | 1,233, 834, 535 |
+| | 1,778 | Stopped 67 s after the load, with 690,362 of 720,174 credited | | |
+
+The second commit still had huge pages in the gateways, and a pacer for congested links that was later reverted. On a quiet host the p99 is met, and the p50 is 0.1 s short.
+The load takes about three quarters of the machine, so a host that withholds a quarter leaves no margin. The wallets that are then refused back off for up to 32 s.
+
 ## After a halt
 
 `scenarios/halt_with_crowd.json` ran likewise, on commit df01cced. The new crowd had p99 42.2, 24.8 and 19.4 s, against a target of 17 s, at 4.0 to 5.1 requests per wallet. The host withheld about 12%, 6% and 0.3% of the CPU time.
 No wallet failed. Release 0.3.0 did not finish two runs within 300 s, and had 89.0 s and 13.8 requests in the third. That commit lacks [a later fix of the pools](halt-read-as-overload.md).
+
+On commit 531e92b1 the crowd had p99 17.29, 14.43 and 14.04 s, at 3.7 to 3.9 requests per wallet.
