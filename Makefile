@@ -84,7 +84,7 @@ test-broken-builds: test-broken-promisecheck test-broken-simulation
 test-broken-promisecheck test-broken-simulation: test-broken-%:
 	go test -timeout 40m ./test/$* -run BrokenBuilds -parallel $(JOB_COUNT) -broken-builds
 
-# Prints whether each known issue of the README still shows. Needs Linux, jq and curl.
+# Prints whether each bug of docs/known-issues.md still shows. Needs Linux, jq and curl.
 test-known-bugs:
 	JOB_COUNT=$(JOB_COUNT) test/knownbugs/run.sh
 
