@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
+	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -94,32 +96,38 @@ func (l *Ledger) findGap(ctx context.Context, firstHeight uint64, needsAllAnswer
 	return gap, nil
 }
 
-// listClaimedBounds returns, in ascending order, both ends of the ranges above missingHeight that the endpoints and the mirrors
-// claim to retain. If one of them fails, it returns those of the others with the error.
+// listClaimedBounds returns, in ascending order, both ends of the ranges of listClaims above missingHeight.
 func (l *Ledger) listClaimedBounds(ctx context.Context, missingHeight uint64, timeout time.Duration) (bounds []uint64, _ error) {
-	addRanges := func(ranges []*proofrelayv1.HeightRange) {
-		ranges = slices.DeleteFunc(ranges, func(heights *proofrelayv1.HeightRange) bool { return heights.GetLastHeight() <= missingHeight })
+	claims, err := l.listClaims(ctx, missingHeight, timeout)
+	for _, ranges := range claims {
+		ranges = ranges.Intersect(eventlog.HeightRange{First: missingHeight + 1, Last: math.MaxUint64})
 		for _, heights := range ranges[:min(maxProbedRanges, len(ranges))] {
-			bounds = append(bounds, max(heights.GetFirstHeight(), missingHeight+1), heights.GetLastHeight())
+			bounds = append(bounds, heights.First, heights.Last)
 		}
 	}
+	slices.Sort(bounds)
+	return slices.Compact(bounds), err
+}
+
+// listClaims returns the heights that each endpoint and mirror claims to retain, after none has served missingHeight.
+// If one of them fails, it returns those of the others with the error.
+func (l *Ledger) listClaims(ctx context.Context, missingHeight uint64, timeout time.Duration) (claims []eventlog.Ranges, _ error) {
 	all := l.listAllEndpoints()
 	answered := make(endpointSet)
 	for answer := range endpoints.Ask(ctx, all, endpoints.Timing{InitialCount: len(all), Timeout: timeout}, l.listClaimedRanges) {
 		answered[answer.Endpoint] = answer.Err == nil
-		addRanges(answer.Value)
+		var ranges eventlog.Ranges
+		for _, heights := range answer.Value {
+			ranges = append(ranges, eventlog.HeightRange{First: heights.GetFirstHeight(), Last: heights.GetLastHeight()})
+		}
+		claims = append(claims, slices.DeleteFunc(ranges, eventlog.HeightRange.IsEmpty))
 	}
 	reason := fmt.Sprintf("no endpoint of ledger %s serves height %d", l.ID(), missingHeight)
 	mirrored, err := l.listMirroredRanges(ctx, reason)
 	for _, ranges := range mirrored {
-		var converted []*proofrelayv1.HeightRange
-		for _, heights := range ranges {
-			converted = append(converted, &proofrelayv1.HeightRange{FirstHeight: heights.First, LastHeight: heights.Last})
-		}
-		addRanges(converted)
+		claims = append(claims, eventlog.Ranges(ranges))
 	}
-	slices.Sort(bounds)
-	return slices.Compact(bounds), cmp.Or(ctx.Err(), l.requireAllAnswers(answered, reason), err)
+	return claims, cmp.Or(ctx.Err(), l.requireAllAnswers(answered, reason), err)
 }
 
 // listClaimedRanges returns the heights that endpoint claims to retain. They have no proof.

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -82,6 +83,7 @@ type Statement struct {
 	cachedRows []StatementRow
 	// hasUnprovenBatch is atomic, because concurrent calls of Rows can set it.
 	hasUnprovenBatch atomic.Bool
+	unknown          unknownSettlements
 }
 
 // HasUnprovenBatch reports whether a quorum, and no proof, confirmed the packets of a settlement. Its refunds and fees, or
@@ -120,6 +122,9 @@ type StatementRow struct {
 // It downloads the blocks in which a quorum of two or more gateway operators has rows. Without such a quorum, it
 // downloads every block of the range. Unless an archive has a balance snapshot within it, which every month has, it
 // continues to the next snapshot, to the tip, or to request.Proven.
+//
+// A settlement from before protocol version 4 whose batch nobody serves gives ErrHistoryPruned, unless the opening balances
+// are zero or are request.Opening, and so prove that it paid nothing to address.
 func (l *Ledger) GetStatement(
 	ctx context.Context, address protocol.Address, request StatementRequest,
 ) (*Statement, error) {
@@ -145,14 +150,17 @@ func (l *Ledger) GetCombinedStatement(
 	if err != nil {
 		return nil, err
 	}
+	result.unknown.isCollecting = !hasOpenStart(selected)
 	balances, err := result.computeClosing(ctx, selected, request)
 	if err != nil {
 		return nil, err
 	}
 	if balances, err = result.computeOpening(ctx, balances, hasOpenStart(selected)); err != nil {
-		return nil, err
+		return nil, result.suggestStart(ctx, selected, err)
 	}
-	if err := result.setOpening(balances, request.Opening); err != nil {
+	err = result.setOpening(balances, request.Opening)
+	isOpeningKnown := err == nil && !result.OmitsVersion1Fees && (request.Opening != nil || len(result.Opening) == 0)
+	if err = cmp.Or(result.unknown.finishCollecting(isOpeningKnown), err); err != nil {
 		return nil, err
 	}
 	return result, nil

@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -107,19 +106,4 @@ func (s *Statement) findHeightByTime(ctx context.Context, instant time.Time, las
 	}
 	timeline := statement.Timeline{Schedule: s.ledger.schedule, FirstHeight: 1, LastHeight: s.latestHeight - 1, GetTime: getTime}
 	return height, timeline.CheckBoundary(instant, height)
-}
-
-// skipUnknownRows moves FirstHeight past the settlement or the pruned blocks that caused failure. It returns any other failure.
-func (s *Statement) skipUnknownRows(ctx context.Context, failure error) (err error) {
-	if batch, isPruned := errors.AsType[*prunedBatchError](failure); isPruned {
-		s.FirstHeight = batch.settlementHeight + 1
-		return nil
-	}
-	block, isPruned := errors.AsType[*prunedBlockError](failure)
-	if !isPruned || block.ledger != s.ledger || block.height < s.FirstHeight || block.height > s.LastHeight {
-		return failure
-	}
-	gap, err := s.ledger.FindGap(ctx, block.height)
-	s.FirstHeight = min(max(gap.NextHeight, block.height+1), s.LastHeight+1)
-	return err
 }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/proofrelay/proofrelay/internal/apiserver/apilimits"
+	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/statement"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -98,6 +99,7 @@ func (l *Ledger) downloadFinalizedBlocks(
 
 // rowDeriver derives the rows of addresses from verified blocks and proofs.
 type rowDeriver struct {
+	statement *Statement
 	ledger    *Ledger
 	addresses []protocol.Address
 	scanner   statement.Scanner
@@ -114,7 +116,7 @@ func newRowDeriver(s *Statement) *rowDeriver {
 		IncomingRoute: ledger.counterparty.Route(), IsListed: isListed,
 		LoadSentEvents: ledger.downloadSentEvents, LoadSentBatch: s.downloadSettledBatch,
 	}
-	return &rowDeriver{ledger: ledger, addresses: addresses, scanner: scanner, resolver: sourceResolver{source: ledger.counterparty}}
+	return &rowDeriver{statement: s, ledger: ledger, addresses: addresses, scanner: scanner, resolver: sourceResolver{source: ledger.counterparty}}
 }
 
 func (d *rowDeriver) deriveNextRows(ctx context.Context, selector *blockSelector) (rowPage, error) {
@@ -144,10 +146,10 @@ func (d *rowDeriver) appendRows(ctx context.Context, rows []StatementRow, encode
 	settlements := statement.JoinSettlements(block.Events)
 	commitTime := block.Header.CommitTime()
 	var batches []depositBatch
-	for _, event := range block.Events {
+	for eventIndex, event := range block.Events {
 		changes, err := d.scanner.ListChanges(ctx, event, transfers, settlements)
 		if errors.Is(err, ErrHistoryPruned) {
-			err = &prunedBatchError{error: err, settlementHeight: block.Height()}
+			err = d.statement.skipSettlement(eventlog.EventPosition{Height: block.Height(), EventIndex: eventIndex}, err)
 		}
 		if err != nil {
 			return nil, err
@@ -171,14 +173,6 @@ func (d *rowDeriver) appendRows(ctx context.Context, rows []StatementRow, encode
 	})
 	return rows, ctx.Err()
 }
-
-// prunedBatchError is ErrHistoryPruned for a settlement whose rows are unknown, because no endpoint has its batch.
-type prunedBatchError struct {
-	error
-	settlementHeight uint64
-}
-
-func (e *prunedBatchError) Unwrap() error { return e.error }
 
 func (l *Ledger) downloadSentEvents(ctx context.Context, height uint64) ([]protocol.Event, error) {
 	block, err := l.downloadDecodedBlock(ctx, height, sentBatchKinds)

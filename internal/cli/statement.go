@@ -189,7 +189,10 @@ func (a *application) showStatement(
 		}
 	}
 	statement := statementReport{ledgerID: ledger.ID(), addresses: addresses, showsAddresses: addressesPath != ""}
-	if statement.Statement, err = ledger.GetCombinedStatement(ctx, addresses, request); err != nil {
+	statement.Statement, err = ledger.GetCombinedStatement(ctx, addresses, request)
+	if missing, ok := errors.AsType[*client.OpenStartError](err); ok {
+		return fmt.Errorf("%w: pass --from %d to exclude the earlier ones", err, missing.FirstHeight)
+	} else if err != nil {
 		return err
 	}
 	hadUnprovenBatch := statement.HasUnprovenBatch()

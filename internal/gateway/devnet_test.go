@@ -99,7 +99,7 @@ func TestGatewayOnRealValidators(t *testing.T) {
 	t.Run("REST lists the denoms of the height that it names", d.testRESTLedgerHeight)
 	t.Run("behind nginx", d.testNginx)
 	t.Run("a statement spans the refund of a pruned block's transfer", func(t *testing.T) {
-		require.NoError(t, d.queryStatementAcrossLostBatch(t))
+		require.NoError(t, d.refundLostBatch(t)(deriveAddress(1)))
 	})
 	t.Run("a wallet waits through a kill and a wiped disk", d.testWipedDisk)
 	t.Run("validator set change", d.testSetChange)

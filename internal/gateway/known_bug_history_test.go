@@ -12,7 +12,8 @@ import (
 )
 
 func TestKnownBugRefundOfAPrunedBatchBlocksOtherStatements(t *testing.T) {
-	err := startGatewayDevnet(t, protocol.Version3).queryStatementAcrossLostBatch(t)
-	require.NotEqual(t, connect.CodeOutOfRange, connect.CodeOf(err), "BUG: an unrelated account has no statement of indexed blocks: %v", err)
+	d := startGatewayDevnet(t, protocol.Version3)
+	err := d.refundLostBatch(t)(d.LoadAccount(t, "bob").Address())
+	require.NotEqual(t, connect.CodeOutOfRange, connect.CodeOf(err), "BUG: an unrelated account with funds has no statement of indexed blocks: %v", err)
 	require.NoError(t, err)
 }

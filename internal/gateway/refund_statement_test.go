@@ -74,9 +74,9 @@ func hasKestrelHeights(firstHeight, lastHeight uint64) func(*proofrelayv1.Ledger
 	}
 }
 
-// queryStatementAcrossLostBatch returns the result of an unrelated account's statement across the refund of a batch that
-// no upstream has.
-func (d *gatewayDevnet) queryStatementAcrossLostBatch(t *testing.T) error {
+// refundLostBatch refunds alice a batch that no upstream of a new gateway has. It returns a function that requests an account's
+// statement across that refund from the gateway.
+func (d *gatewayDevnet) refundLostBatch(t *testing.T) (queryStatement func(protocol.Address) error) {
 	ctx := newTestContext(t)
 	relayer := d.ListProcesses(devnet.RoleRelayer)[0]
 	require.NoError(t, relayer.Stop())
@@ -100,12 +100,22 @@ func (d *gatewayDevnet) queryStatementAcrossLostBatch(t *testing.T) error {
 	})
 	g := startGateway(t, Options{Network: d.file, Upstreams: []string{upstreamURL}})
 	g.waitForCoverage(ctx, t, hasKestrelHeights(firstHeight, refunded.Settled.Height))
-	query := &proofrelayv1.GetStatementRequest{
-		Address: protocol.FormatAddress("kestrel", deriveAddress(1)), FirstHeight: firstHeight, LastHeight: refunded.Settled.Height,
+	return func(address protocol.Address) (err error) {
+		query := &proofrelayv1.GetStatementRequest{
+			Address: protocol.FormatAddress("kestrel", address), FirstHeight: firstHeight, LastHeight: refunded.Settled.Height,
+		}
+		require.NoError(t, poll.WaitUntil(ctx, 20*time.Millisecond, func() bool {
+			_, err = g.GetStatement(ctx, connect.NewRequest(query))
+			return connect.CodeOf(err) != connect.CodeUnavailable
+		}))
+		return err
 	}
-	require.NoError(t, poll.WaitUntil(ctx, 20*time.Millisecond, func() bool {
-		_, err = g.GetStatement(ctx, connect.NewRequest(query))
-		return connect.CodeOf(err) != connect.CodeUnavailable
-	}))
-	return err
+}
+
+func TestEmptyAccountHasAStatementAcrossAnUnknownRefund(t *testing.T) {
+	t.Parallel()
+	d := startGatewayDevnet(t, protocol.Version3)
+	queryStatement := d.refundLostBatch(t)
+	require.NoError(t, queryStatement(deriveAddress(1)))
+	require.Equal(t, connect.CodeOutOfRange, connect.CodeOf(queryStatement(d.alice.Address())))
 }

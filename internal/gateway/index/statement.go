@@ -38,6 +38,9 @@ type StatementQuery struct {
 	Limit int
 	// Cursor is a NextCursor, whose range replaces Heights, StartTime and EndTime.
 	Cursor string
+	// SkipsUnexplained selects heights across the settlements of ListUnexplainedSettlements too. The caller must prove
+	// that those paid nothing to Address.
+	SkipsUnexplained bool
 }
 
 // Row is one balance change. Its Fee is zero, since a fee is a row of its own. The TransactionID of a
@@ -106,7 +109,7 @@ func (x *Index) ReadStatement(query StatementQuery) (page *StatementPage, err er
 	if query.Cursor == "" {
 		page.Heights, err = x.resolveHeights(query)
 	} else if cursor, err = decodeStatementCursor(query.Cursor, x.computeCursorOrigin(query.Address)); err == nil {
-		page.Heights, err = x.resolveHeights(StatementQuery{Address: query.Address, Heights: cursor.Heights})
+		page.Heights, err = x.resolveHeights(StatementQuery{Address: query.Address, Heights: cursor.Heights, SkipsUnexplained: query.SkipsUnexplained})
 	}
 	if err != nil || page.Heights.IsEmpty() {
 		return page, err
@@ -132,7 +135,7 @@ func (x *Index) resolveHeights(query StatementQuery) (heights eventlog.HeightRan
 	if err != nil {
 		return heights, err
 	}
-	complete, err := x.findCompleteRange(query.Address, lastHeight)
+	complete, err := x.findCompleteRange(&query, lastHeight)
 	if err != nil {
 		return heights, err
 	}
@@ -191,8 +194,8 @@ func (x *Index) findLastHeight(query StatementQuery) (uint64, error) {
 }
 
 // findCompleteRange returns the longest range up to lastHeight, or the latest height for 0, in which every
-// balance change of address is written.
-func (x *Index) findCompleteRange(address protocol.Address, lastHeight uint64) (eventlog.HeightRange, error) {
+// balance change of query.Address is written.
+func (x *Index) findCompleteRange(query *StatementQuery, lastHeight uint64) (eventlog.HeightRange, error) {
 	covered := x.coverage.Load()
 	if lastHeight == 0 {
 		if len(covered.ranges) == 0 {
@@ -204,9 +207,11 @@ func (x *Index) findCompleteRange(address protocol.Address, lastHeight uint64) (
 	if !isFound {
 		return complete, x.describeMissingHeight(lastHeight)
 	}
-	complete.Last = lastHeight
+	if complete.Last = lastHeight; query.SkipsUnexplained {
+		return complete, nil
+	}
 	for _, entry := range covered.unresolved {
-		if complete.Contains(entry.Height) && !entry.hasChanges && statement.NeedsSentBatch(entry.Event, entry.Event.FeeReceiver == address) {
+		if complete.Contains(entry.Height) && !entry.hasChanges && statement.NeedsSentBatch(entry.Event, entry.Event.FeeReceiver == query.Address) {
 			complete.First = entry.Height + 1
 		}
 	}
@@ -317,32 +322,42 @@ func (x *Index) completeRowGroup(rows []Row) error {
 // maxSummedChanges bounds the work of SumChanges to a few seconds.
 const maxSummedChanges = 10_000_000
 
-// SumChanges returns the sum of the balance changes of address at heights, and their number. It fails with
-// eventlog.ErrPruned unless the index has them all.
-func (x *Index) SumChanges(ctx context.Context, address protocol.Address, heights eventlog.HeightRange) (sums statement.Balances, changeCount int, _ error) {
-	sums = make(statement.Balances)
+// ChangeSum is the sum of an address's balance changes in a range.
+type ChangeSum struct {
+	Amounts     statement.Balances
+	ChangeCount int
+	// ErrUnexplained is an eventlog.ErrPruned if Amounts lacks what an unexplained settlement may have paid to the address.
+	ErrUnexplained error
+}
+
+// SumChanges returns the sum of the balance changes of address at heights. It fails with eventlog.ErrPruned unless the
+// index has all those blocks.
+func (x *Index) SumChanges(ctx context.Context, address protocol.Address, heights eventlog.HeightRange) (ChangeSum, error) {
+	sum := ChangeSum{Amounts: make(statement.Balances)}
 	if heights.IsEmpty() {
-		return sums, 0, nil
+		return sum, nil
 	}
 	if err := x.WriteTail(); err != nil {
-		return nil, 0, err
+		return sum, err
 	}
 	query := StatementQuery{Address: address, Heights: heights}
+	_, sum.ErrUnexplained = x.resolveHeights(query)
+	query.SkipsUnexplained = true
 	if _, err := x.resolveHeights(query); err != nil {
-		return nil, 0, err
+		return sum, err
 	}
 	if first, err := x.readStamp(heights.First); err != nil || first.version == protocol.Version1 {
-		return nil, 0, cmp.Or(err, fmt.Errorf("the fees of height %d, of protocol version 1, are %w", heights.First, eventlog.ErrPruned))
+		return sum, cmp.Or(err, fmt.Errorf("the fees of height %d, of protocol version 1, are %w", heights.First, eventlog.ErrPruned))
 	}
 	err := x.disk.Scan(appendChangeBound(nil, &address, heights.First), appendChangeBound(nil, &address, heights.Last+1), func(key, value []byte) (bool, error) {
-		if changeCount++; changeCount > maxSummedChanges {
+		if sum.ChangeCount++; sum.ChangeCount > maxSummedChanges {
 			return false, protocol.Rejectf(protocol.CodeInvalidField, "include_balances", true,
 				"needs over %d balance changes; select a shorter range, or use the statement command", maxSummedChanges)
 		}
 		changes, err := query.selectChanges(key, value)
 		for index := range changes {
 			amount, _ := new(big.Int).SetString(changes[index].FormatSignedAmount(), 10)
-			sums.ApplyChange(changes[index].Denom, amount)
+			sum.Amounts.ApplyChange(changes[index].Denom, amount)
 		}
 		return true, cmp.Or(err, ctx.Err())
 	})
@@ -350,5 +365,5 @@ func (x *Index) SumChanges(ctx context.Context, address protocol.Address, height
 	if err == nil && !x.GetRanges().Contains(heights.First) {
 		err = x.describeMissingHeight(heights.First)
 	}
-	return sums, changeCount, err
+	return sum, err
 }

@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
 	"github.com/proofrelay/proofrelay/internal/archive"
 	"github.com/proofrelay/proofrelay/internal/archive/archivestore"
 	"github.com/proofrelay/proofrelay/internal/eventlog"
+	"github.com/proofrelay/proofrelay/internal/gateway/index"
 	"github.com/proofrelay/proofrelay/internal/gateway/upstream"
 	"github.com/proofrelay/proofrelay/internal/statement"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -20,6 +22,9 @@ const changeBytes = 128
 
 // GetRangeBalances returns the balances of address before and after heights, which are indexed and have all fees. It
 // computes them from the index, and from the first balance snapshot from the start of heights on or else the latest balances.
+//
+// A settlement whose batch is lost can only have added to a balance. Going back across it therefore gives an upper bound
+// of the opening balances, and a bound of zero proves that it paid nothing to address.
 func (l *Ledger) GetRangeBalances(
 	ctx context.Context, address protocol.Address, heights eventlog.HeightRange,
 ) (opening, closing []protocol.Coin, err error) {
@@ -34,23 +39,29 @@ func (l *Ledger) GetRangeBalances(
 		return nil, nil, err
 	}
 	balances := statement.NewBalances(proven.Coins)
+	var errUnexplained error
 	// moveBalances takes balances from after one height to after another.
 	moveBalances := func(fromHeight, toHeight uint64) ([]protocol.Coin, error) {
 		between := eventlog.HeightRange{First: min(fromHeight, toHeight) + 1, Last: max(fromHeight, toHeight)}
 		// The copy is checked first, since it may finish during the read.
 		errPending := l.CheckBatchesCopied(eventlog.HeightRange{Last: between.Last})
-		sums, changeCount, err := l.Index.SumChanges(ctx, address, between)
-		if admission.ChargeReadBytes(ctx, int64(changeCount)*changeBytes); errors.Is(err, eventlog.ErrPruned) {
+		sum, err := l.Index.SumChanges(ctx, address, between)
+		if toHeight > fromHeight {
+			err = cmp.Or(err, sum.ErrUnexplained)
+		} else if sum.ErrUnexplained != nil {
+			errUnexplained = cmp.Or(errPending, sum.ErrUnexplained)
+		}
+		if admission.ChargeReadBytes(ctx, int64(sum.ChangeCount)*changeBytes); errors.Is(err, eventlog.ErrPruned) {
 			err = cmp.Or(errPending, err)
 		}
 		if err != nil {
 			return nil, err
 		}
-		for denom, sum := range sums {
+		for denom, amount := range sum.Amounts {
 			if toHeight > fromHeight {
-				balances.ApplyChange(denom, sum)
+				balances.ApplyChange(denom, amount)
 			} else {
-				balances.RevertChange(denom, sum)
+				balances.RevertChange(denom, amount)
 			}
 		}
 		return balances.ListCoins()
@@ -58,8 +69,29 @@ func (l *Ledger) GetRangeBalances(
 	if closing, err = moveBalances(provenHeight, heights.Last); err != nil {
 		return nil, nil, err
 	}
-	opening, err = moveBalances(heights.Last, heights.First-1)
+	if opening, err = moveBalances(heights.Last, heights.First-1); len(opening) > 0 && errUnexplained != nil {
+		return nil, nil, errUnexplained
+	}
 	return opening, closing, err
+}
+
+// ReadStatementByBalances is Index.ReadStatement for a query with a start that has failed with eventlog.ErrPruned. It
+// succeeds if GetRangeBalances proves that no row of the range is missing.
+func (l *Ledger) ReadStatementByBalances(ctx context.Context, query index.StatementQuery) (*index.StatementPage, error) {
+	query.SkipsUnexplained = true
+	rangeQuery := query
+	rangeQuery.Limit = 0
+	page, err := l.Index.ReadStatement(rangeQuery)
+	if err != nil || page.Heights.IsEmpty() {
+		return page, err
+	}
+	admission.EndRead(ctx) // The upstream request must not hold a slot for reads.
+	if _, _, err := l.GetRangeBalances(ctx, query.Address, page.Heights); err != nil {
+		return nil, err
+	}
+	// The rows are read last, because the balances may include a refund whose batch was copied meanwhile.
+	query.Heights, query.StartTime, query.EndTime = page.Heights, time.Time{}, time.Time{}
+	return l.Index.ReadStatement(query)
 }
 
 // readSnapshotBalances returns the balances of address in the archive's first snapshot from minHeight on. They have no Proof.

@@ -18,6 +18,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/gateway/index"
 	"github.com/proofrelay/proofrelay/internal/gateway/mirror"
 	"github.com/proofrelay/proofrelay/internal/statement"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 const (
@@ -74,6 +75,12 @@ func (g *Gateway) GetStatement(
 	lacksSavingBlock := func(row index.Row) bool { return row.Kind == statement.KindRefund && row.TransactionID.IsZero() }
 	// Without a start, the index begins after the newest missing height. Only a caller's own start may skip a pending one.
 	hasStart := query.Cursor != "" || query.Heights.First != 0 || !query.StartTime.IsZero()
+	if errors.Is(err, eventlog.ErrPruned) && hasStart && errPending == nil {
+		// A rejection means that the account has too many changes to sum.
+		if proven, errProof := ledger.ReadStatementByBalances(ctx, query); protocol.GetRejectionCode(errProof) != protocol.CodeInvalidField {
+			page, err = proven, errProof
+		}
+	}
 	if errors.Is(err, eventlog.ErrPruned) || (err == nil && (!hasStart && page.Heights.First > 1 || slices.ContainsFunc(page.Rows, lacksSavingBlock))) {
 		err = cmp.Or(errPending, err)
 	}

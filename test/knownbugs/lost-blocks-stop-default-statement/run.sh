@@ -28,6 +28,11 @@ address=$(proofrelay keys address hot.key --ledger kestrel)
 proofrelay send "$address" 5000 uusd --key devnet/keys/alice.key --wait >/dev/null 2>&1 || fail_setup "send"
 wait_until 20 has_row --from "$first_height" || fail_setup "the statement with --from: $(tail -n 1 statement.log)"
 if [ "$CONTROL" != 1 ]; then
-  wait_until 20 has_row || report_bug "exit code $exit_code and no row: $(tail -n 1 statement.log)"
+  if ! wait_until 20 has_row; then
+    failure="exit code $exit_code and no row: $(tail -n 1 statement.log)"
+    named_height=$(sed -n 's/.*pass --from \([0-9]*\).*/\1/p' statement.log)
+    has_row --from "${named_height:-1}" || fail_setup "the error names no usable --from: $failure"
+    report_bug "$failure"
+  fi
 fi
 report_pass "the statement lists the row"
