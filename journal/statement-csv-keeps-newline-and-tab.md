@@ -8,4 +8,4 @@
 
 **Fix.** It uses `protocol.EscapeText` with no exceptions. The other outputs of a memo already quoted it.
 
-**Test.** `TestCSVRowOfAMultilineMemoIsOneLine` in `internal/cli`.
+**Test.** `TestCSVRowOfAMultilineMemoIsOneLine` in `internal/cli/querycmd`.

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/proofrelay/proofrelay/internal/cli/console"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 	"github.com/stretchr/testify/require"
@@ -25,7 +26,7 @@ func TestEveryNumericFlagIsDecimal(t *testing.T) {
 		require.Error(t, flag.Value.Set("0x10"), flag.Name)
 		checkedCount++
 	}
-	for queue := []*cobra.Command{new(application).newRootCommand()}; len(queue) > 0; queue = queue[1:] {
+	for queue := []*cobra.Command{newRootCommand(new(console.Application))}; len(queue) > 0; queue = queue[1:] {
 		queue[0].Flags().VisitAll(checkFlag)
 		queue = append(queue, queue[0].Commands()...)
 	}

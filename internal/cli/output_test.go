@@ -14,33 +14,24 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/client"
-	"github.com/proofrelay/proofrelay/internal/audit"
+	"github.com/proofrelay/proofrelay/internal/cli/console"
+	"github.com/proofrelay/proofrelay/internal/cli/tracking"
 	"github.com/proofrelay/proofrelay/internal/relayer"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
 func TestErrorTextCannotControlTheTerminal(t *testing.T) {
 	var stderr strings.Builder
-	(&printer{stderr: &stderr}).printError(errors.New("a\x1b[2J\r\u202eb é"))
+	(&console.Printer{Stderr: &stderr}).PrintError(errors.New("a\x1b[2J\r\u202eb é"))
 	require.Equal(t, `Error: a\x1b[2J\r\u202eb é`+"\n", stderr.String())
 }
 
 func TestUncertainOutcomeNeverGetsTheExitCodeOfACertainOne(t *testing.T) {
 	malformedAnswer := protocol.Rejectf(protocol.CodeMalformed, "header", "", "is truncated")
-	require.Equal(t, exitUnavailable, getExitCode(errors.Join(malformedAnswer, client.ErrUnavailable)))
-	require.Equal(t, exitHistoryPruned, getExitCode(errors.Join(client.ErrUnavailable, client.ErrHistoryPruned)))
-	require.Equal(t, exitHistoryPruned, getExitCode(checkOutcome(&client.Status{State: client.StateUnknown, HistoryIncomplete: true})))
-	require.Equal(t, exitViolation, getExitCode(fmt.Errorf("kestrel: %w", relayer.ErrFrozen)))
-}
-
-func TestAuditViolationPrintsEvidenceAndFails(t *testing.T) {
-	violation := audit.Violation{Promise: audit.PromiseOneOutcome, LedgerID: "osprey", Height: 9, Evidence: "sequence 4 was credited twice"}
-	result := &auditReport{HistoryPruned: true, ViolationCount: 1, Violations: []audit.Violation{violation}}
-	var stdout strings.Builder
-	require.NoError(t, (&printer{stdout: &stdout}).printReport(result))
-	require.Contains(t, stdout.String(), violation.Evidence)
-	require.Contains(t, stdout.String(), "were not checked")
-	require.Equal(t, exitViolation, getExitCode(errors.Join(result.checkViolations(), client.ErrUnavailable)))
+	require.Equal(t, console.ExitUnavailable, console.GetExitCode(errors.Join(malformedAnswer, client.ErrUnavailable)))
+	require.Equal(t, console.ExitHistoryPruned, console.GetExitCode(errors.Join(client.ErrUnavailable, client.ErrHistoryPruned)))
+	require.Equal(t, console.ExitHistoryPruned, console.GetExitCode(tracking.CheckOutcome(&client.Status{State: client.StateUnknown, HistoryIncomplete: true})))
+	require.Equal(t, console.ExitViolation, console.GetExitCode(fmt.Errorf("kestrel: %w", relayer.ErrFrozen)))
 }
 
 func TestReferenceNamesEveryCommandAndFlag(t *testing.T) {
@@ -66,5 +57,5 @@ func TestReferenceNamesEveryCommandAndFlag(t *testing.T) {
 			}
 		}
 	}
-	checkCommand(new(application).newRootCommand())
+	checkCommand(newRootCommand(new(console.Application)))
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/cli/console"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/internal/devnet/devnettest"
 	"github.com/proofrelay/proofrelay/internal/payoutfile"
@@ -47,14 +48,14 @@ func TestPayoutRefusesAnIDThatTheOtherLedgerHasPaid(t *testing.T) {
 	l.requireExit(0, "", directory, formatPayoutRow("1", "kestrel"))
 	l.requireExit(0, "", directory, formatPayoutRow("2", "osprey"), "--ledger", "osprey")
 	for _, directory := range []string{directory, t.TempDir()} {
-		l.requireExit(exitRejected, `id "1": is paid as 1 uusd`, directory, formatPayoutRow("1", "osprey"), "--ledger", "osprey")
-		l.requireExit(exitRejected, `id "2": is paid as 2 uosp`, directory, formatPayoutRow("2", "kestrel"))
+		l.requireExit(console.ExitRejected, `id "1": is paid as 1 uusd`, directory, formatPayoutRow("1", "osprey"), "--ledger", "osprey")
+		l.requireExit(console.ExitRejected, `id "2": is paid as 2 uosp`, directory, formatPayoutRow("2", "kestrel"))
 	}
 }
 
 func TestPayoutWithoutLedgerFlagPaysFromOneLedger(t *testing.T) {
 	l := startTwoLedgerTest(t)
-	l.requireExit(exitUsage, "pass --ledger osprey", t.TempDir(), formatPayoutRow("1", "osprey"))
+	l.requireExit(console.ExitUsage, "pass --ledger osprey", t.TempDir(), formatPayoutRow("1", "osprey"))
 
 	// A key with funds only on the second ledger needs no flag.
 	keyPath := filepath.Join(t.TempDir(), "carol.key")
@@ -76,7 +77,7 @@ func TestPayoutRefusesADenomThatGovernanceListedOnBothLedgers(t *testing.T) {
 		proposal + " --receiver " + protocol.FormatAddress("osprey", protocol.Address{2}))
 	l.runCommand("governance approve " + proposal + " --output " + proposal + ".approval --key " + filepath.Join(l.Directory, "osprey/validator/0/validator.key"))
 	l.runCommand("governance submit " + proposal + " " + proposal + ".approval")
-	l.requireExit(exitUsage, `both ledgers have denom "uusd"; pass --ledger`, t.TempDir(), formatPayoutRow("1", "kestrel"))
+	l.requireExit(console.ExitUsage, `both ledgers have denom "uusd"; pass --ledger`, t.TempDir(), formatPayoutRow("1", "kestrel"))
 	l.requireExit(0, "1 of 1", t.TempDir(), formatPayoutRow("1", "kestrel"), "--ledger", "kestrel")
 }
 
@@ -146,6 +147,6 @@ func TestPayoutRunOnAHaltedLedgerBlocksOnlyItsOwnIDs(t *testing.T) {
 	require.NoError(t, err)
 
 	l.requireExit(0, "Ledger osprey was not searched", directory, formatPayoutRow("3", "kestrel"), "--ledger", "kestrel")
-	l.requireExit(exitUnavailable, "", directory, formatPayoutRow("4", "kestrel"), "--wait-timeout", "2s")
-	l.requireExit(exitUnavailable, "", directory, formatPayoutRow("1", "kestrel"), "--ledger", "kestrel", "--wait-timeout", "5s")
+	l.requireExit(console.ExitUnavailable, "", directory, formatPayoutRow("4", "kestrel"), "--wait-timeout", "2s")
+	l.requireExit(console.ExitUnavailable, "", directory, formatPayoutRow("1", "kestrel"), "--ledger", "kestrel", "--wait-timeout", "5s")
 }

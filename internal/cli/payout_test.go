@@ -17,20 +17,9 @@ import (
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/internal/devnet/devnettest"
 	"github.com/proofrelay/proofrelay/internal/migrate"
-	"github.com/proofrelay/proofrelay/payout"
 	"github.com/proofrelay/proofrelay/payout/store"
 	"github.com/proofrelay/proofrelay/protocol"
 )
-
-func TestRefundedRowIsListedAndSetsTheExitCode(t *testing.T) {
-	entry := &payout.Entry{Withdrawal: payout.Withdrawal{ID: "9"}, State: payout.StateRefunded}
-	var failure *exitError
-	require.ErrorAs(t, checkPayoutOutcome([]*payout.Entry{{State: payout.StatePaid}, entry}), &failure)
-	require.EqualValues(t, 5, failure.code)
-	var output strings.Builder
-	payoutReport{Withdrawals: []withdrawalReport{newWithdrawalReport(entry, "9")}}.writeText(&output)
-	require.Contains(t, output.String(), "id \"9\"\trefunded")
-}
 
 func TestPayoutPaysEachRowOnceAcrossKills(t *testing.T) {
 	const rowCount = 20_000

@@ -1,11 +1,10 @@
-// Package cli implements the proofrelay command line on top of the SDK and the role packages.
+// Package cli assembles the proofrelay command line from its command groups, and runs it.
 //
-// Every command follows the same rules:
+// Each package whose name ends in cmd implements one group of commands. Package console holds the flags, output and
+// exit codes that all of them share, and states the rules that they follow. Packages approvalfile, denomtable,
+// ledgerstatus and tracking hold the parts that several groups use.
 //
-//   - Results go to standard output, as text or, with --json, as one JSON object per line.
-//     Progress and errors go to standard error.
-//   - Text from users or validators is escaped before it reaches a terminal.
-//   - The exit code classifies the outcome (exit.go).
+// The tests of this package run the whole command, mostly as the scripts of testdata.
 package cli
 
 import (
@@ -13,7 +12,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"os/signal"
 	"slices"
@@ -23,22 +21,20 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/cli/auditcmd"
+	"github.com/proofrelay/proofrelay/internal/cli/console"
+	"github.com/proofrelay/proofrelay/internal/cli/governancecmd"
+	"github.com/proofrelay/proofrelay/internal/cli/keyscmd"
+	"github.com/proofrelay/proofrelay/internal/cli/multisigcmd"
+	"github.com/proofrelay/proofrelay/internal/cli/networkcmd"
+	"github.com/proofrelay/proofrelay/internal/cli/paymentcmd"
+	"github.com/proofrelay/proofrelay/internal/cli/payoutcmd"
+	"github.com/proofrelay/proofrelay/internal/cli/querycmd"
+	"github.com/proofrelay/proofrelay/internal/cli/servicecmd"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/internal/endpoints/baseurl"
 	"github.com/proofrelay/proofrelay/internal/telemetry"
 )
-
-const networkVariable = "PROOFRELAY_NETWORK"
-
-// application holds what all commands share.
-type application struct {
-	printer
-	networkPath string
-	// commandStarted is false while an error can only come from the command line's syntax.
-	commandStarted bool
-	payment        paymentState
-}
 
 // Run executes the command line arguments and returns the process's exit code.
 func Run(arguments []string) int {
@@ -47,26 +43,26 @@ func Run(arguments []string) int {
 	context.AfterFunc(ctx, stop) // a second signal terminates the process at once
 	go devnet.RotateOwnLog(ctx)
 
-	app := &application{printer: printer{stdout: os.Stdout, stderr: os.Stderr}}
-	root := app.newRootCommand()
+	app := &console.Application{Printer: console.Printer{Stdout: os.Stdout, Stderr: os.Stderr}}
+	root := newRootCommand(app)
 	root.SetArgs(arguments)
 	command, err := root.ExecuteContextC(ctx)
 	switch {
 	case err == nil:
-		return exitSuccess
-	case !app.commandStarted:
-		app.useJSON = app.useJSON || hasJSONFlag(arguments)
+		return console.ExitSuccess
+	case !app.CommandStarted:
+		app.UseJSON = app.UseJSON || hasJSONFlag(arguments)
 		// The parser of flags repeats an invalid argument, which can be a URL with a password.
 		if redacted := baseurl.Redact(err.Error()); redacted != err.Error() {
 			err = errors.New(redacted)
 		}
-		err = newUsageError("%w\nRun '%s --help' for usage.", err, command.CommandPath())
+		err = console.NewUsageError("%w\nRun '%s --help' for usage.", err, command.CommandPath())
 	case ctx.Err() != nil:
-		err = &exitError{exitInterrupted, fmt.Errorf("interrupted: %w", err)}
+		err = console.NewExitError(console.ExitInterrupted, fmt.Errorf("interrupted: %w", err))
 	}
-	err = app.payment.classifyFailure(err)
-	app.printError(err)
-	return getExitCode(err)
+	err = app.Payment.ClassifyFailure(err)
+	app.PrintError(err)
+	return console.GetExitCode(err)
 }
 
 // hasJSONFlag also finds a --json that the parser did not reach, because it stops at the first invalid argument.
@@ -82,49 +78,62 @@ func hasJSONFlag(arguments []string) (isSet bool) {
 	return isSet
 }
 
-func (a *application) newRootCommand() *cobra.Command {
+func newRootCommand(app *console.Application) *cobra.Command {
 	root := &cobra.Command{
 		Use:               "proofrelay",
 		Short:             "Move tokens between two BFT ledgers with no trusted operator",
-		Long:              "proofrelay moves tokens between two BFT ledgers with no trusted operator.\n\n" + exitCodeHelp,
+		Long:              "proofrelay moves tokens between two BFT ledgers with no trusted operator.\n\n" + console.ExitCodeHelp,
 		Version:           telemetry.GetVersion(),
 		SilenceErrors:     true,
 		SilenceUsage:      true,
-		PersistentPreRunE: a.validateFlags,
+		PersistentPreRunE: func(command *cobra.Command, _ []string) error { return validateFlags(app, command) },
 	}
 	flags := root.PersistentFlags()
-	flags.StringVar(&a.networkPath, "network", cmp.Or(os.Getenv(networkVariable), "network.toml"),
-		"network `FILE`; the default is $"+networkVariable+" if set")
-	flags.BoolVar(&a.useJSON, "json", false, "print results and errors as JSON, one object per line")
+	flags.StringVar(&app.NetworkPath, "network", cmp.Or(os.Getenv(console.NetworkVariable), "network.toml"),
+		"network `FILE`; the default is $"+console.NetworkVariable+" if set")
+	flags.BoolVar(&app.UseJSON, "json", false, "print results and errors as JSON, one object per line")
 
 	addHelpGroup(root, "Run a network:",
-		a.newDemoCommand(),
-		a.newDevnetCommand(),
-		a.newGenesisCommand(),
-		a.newNetworkCommand(),
-		a.newValidatorCommand(),
-		a.newRelayerCommand(),
-		a.newGatewayCommand(),
-		a.newExplorerCommand(),
-		a.newCustodyCommand(),
+		networkcmd.NewDemoCommand(app),
+		networkcmd.NewDevnetCommand(app),
+		networkcmd.NewGenesisCommand(app),
+		networkcmd.NewNetworkCommand(app),
+		servicecmd.NewValidatorCommand(app),
+		servicecmd.NewRelayerCommand(app),
+		servicecmd.NewGatewayCommand(app),
+		servicecmd.NewExplorerCommand(app),
+		servicecmd.NewCustodyCommand(app),
 	)
 	addHelpGroup(root, "Move and track tokens:",
-		a.newKeysCommand(), a.newTransferCommand(), a.newSendCommand(), a.newSubmitCommand(), a.newCancelCommand(),
-		a.newPayoutCommand(), a.newMultisigCommand(),
-		a.newStatusCommand(), a.newBalanceCommand(), a.newDepositsCommand(), a.newStatementCommand(), a.newChannelCommand(),
+		keyscmd.NewKeysCommand(app),
+		paymentcmd.NewTransferCommand(app),
+		paymentcmd.NewSendCommand(app),
+		paymentcmd.NewSubmitCommand(app),
+		paymentcmd.NewCancelCommand(app),
+		payoutcmd.NewPayoutCommand(app),
+		multisigcmd.NewMultisigCommand(app),
+		querycmd.NewStatusCommand(app),
+		querycmd.NewBalanceCommand(app),
+		querycmd.NewDepositsCommand(app),
+		querycmd.NewStatementCommand(app),
+		paymentcmd.NewChannelCommand(app),
 	)
 	addHelpGroup(root, "Govern and verify:",
-		a.newGovernanceCommand(), a.newLightClientCommand(), a.newVerifyCommand(), a.newAuditCommand(), a.newArchiveCommand(),
+		governancecmd.NewGovernanceCommand(app),
+		governancecmd.NewLightClientCommand(app),
+		querycmd.NewVerifyCommand(app),
+		auditcmd.NewAuditCommand(app),
+		auditcmd.NewArchiveCommand(app),
 	)
-	UseDecimalFlags(root)
-	refuseEmptyFlags(root)
+	console.UseDecimalFlags(root)
+	console.RefuseEmptyFlags(root)
 	return root
 }
 
 // validateFlags runs cobra's last syntax checks early, so that their errors count as usage errors.
-func (a *application) validateFlags(command *cobra.Command, _ []string) error {
+func validateFlags(app *console.Application, command *cobra.Command) error {
 	err := errors.Join(command.ValidateRequiredFlags(), command.ValidateFlagGroups())
-	a.commandStarted = err == nil
+	app.CommandStarted = err == nil
 	if slices.Contains([]string{"validator", "relayer", "gateway", "explorer", "custody"}, command.Name()) {
 		telemetry.IgnoreHangupSignals()
 	}
@@ -137,42 +146,4 @@ func addHelpGroup(root *cobra.Command, title string, commands ...*cobra.Command)
 		command.GroupID = title
 	}
 	root.AddCommand(commands...)
-}
-
-// newParentCommand returns a command that only holds subcommands. It is runnable because cobra
-// would otherwise answer a mistyped subcommand with exit code 0.
-func newParentCommand(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
-	parent := &cobra.Command{
-		Use:   name,
-		Short: summary,
-		Args:  cobra.NoArgs,
-		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
-	}
-	parent.AddCommand(subcommands...)
-	return parent
-}
-
-func (a *application) loadNetwork() (*client.Network, error) {
-	network, err := client.LoadNetwork(a.networkPath)
-	if errors.Is(err, fs.ErrNotExist) {
-		err = fmt.Errorf("%w; pass --network FILE or set %s", err, networkVariable)
-	}
-	return network, err
-}
-
-// openClient returns a client whose connections last until the process exits.
-func (a *application) openClient() (*client.Client, error) {
-	network, err := a.loadNetwork()
-	if err != nil {
-		return nil, err
-	}
-	return client.New(network)
-}
-
-func (a *application) openLedger(ledgerID string) (*client.Ledger, error) {
-	sdk, err := a.openClient()
-	if err != nil {
-		return nil, err
-	}
-	return sdk.GetLedger(normalizeName(ledgerID))
 }

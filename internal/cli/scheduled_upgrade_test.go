@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/internal/cli/console"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/internal/devnet/devnettest"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -43,5 +44,5 @@ func TestScheduledUpgradeIsShownAndNotDue(t *testing.T) {
 		assert.Contains(t, runCommand(0, "governance", "submit", height+".toml", height+".approval"), expected)
 	}
 	// The second proposal has replaced the first one's height.
-	runCommand(int(exitRejected), "governance", "submit", "100000.toml", "100000.approval")
+	runCommand(int(console.ExitRejected), "governance", "submit", "100000.toml", "100000.approval")
 }

@@ -18,6 +18,7 @@ import (
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/cli/console"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/internal/devnet/devnettest"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -61,7 +62,7 @@ func TestStatusDoesNotRelyOnAPendingClaim(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		var stdout strings.Builder
-		root := (&application{printer: printer{stdout: &stdout, stderr: io.Discard}}).newRootCommand()
+		root := newRootCommand(&console.Application{Printer: console.Printer{Stdout: &stdout, Stderr: io.Discard}})
 		root.SetArgs(append(arguments, "--network", networkPath))
 		err := root.ExecuteContext(ctx)
 		return stdout.String(), err
@@ -77,7 +78,7 @@ func TestStatusDoesNotRelyOnAPendingClaim(t *testing.T) {
 	})
 	t.Run("valid-until ends the wait", func(t *testing.T) {
 		_, err := runCommand("status", protocol.Hash{2}.String(), "--ledger", "osprey", "--valid-until", "3", "--wait")
-		require.Equal(t, exitNotFound, getExitCode(err), err)
+		require.Equal(t, console.ExitNotFound, console.GetExitCode(err), err)
 	})
 	t.Run("wait-timeout ends the first query", func(t *testing.T) {
 		_, err := runCommand("status", silentID.String(), "--ledger", "osprey", "--wait", "--wait-timeout", "100ms")

@@ -14,7 +14,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/bench/deployment"
 	"github.com/proofrelay/proofrelay/internal/bench/misbehavior"
 	"github.com/proofrelay/proofrelay/internal/bench/scenario"
-	"github.com/proofrelay/proofrelay/internal/cli"
+	"github.com/proofrelay/proofrelay/internal/cli/console"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/internal/relayer"
 	"github.com/proofrelay/proofrelay/internal/telemetry"
@@ -54,11 +54,11 @@ func newGenerateCommand() *cobra.Command {
 	flags.IntVar(&options.BasePort, "base-port", devnet.DefaultBasePort, "first `PORT` of the network")
 	for index, ledger := range scenario.Ledgers {
 		flags.StringSliceVar(&options.Cluster.ValidatorHosts[index], ledger.ID+"-hosts", nil, "comma-separated `HOSTS` for the validators of "+ledger.ID+", assigned round-robin")
-		cli.RequireFlags(command, ledger.ID+"-hosts")
+		console.RequireFlags(command, ledger.ID+"-hosts")
 	}
 	flags.StringSliceVar(&options.Cluster.RelayerHosts, "relayer-hosts", nil, "comma-separated `HOSTS` for the relayers, assigned round-robin")
 	flags.StringSliceVar(&options.Cluster.GatewayHosts, "gateway-hosts", nil, "comma-separated `HOSTS` for the gateways, assigned round-robin")
-	cli.RequireFlags(command, "genesis-time", "seed", "relayer-hosts")
+	console.RequireFlags(command, "genesis-time", "seed", "relayer-hosts")
 	return command
 }
 
@@ -112,6 +112,6 @@ func newMisbehaveCommand() *cobra.Command {
 	addNetworkFlag(command, &networkPath)
 	command.Flags().StringSliceVar(&feeReceivers, "fee-receiver", nil, "`ADDRESS` that earns the fees; give one per ledger")
 	command.Flags().StringVar(&options.MetricsAddress, "metrics-address", "", "serve the count of attempts on `HOST:PORT`")
-	cli.RequireFlags(command, "fee-receiver")
+	console.RequireFlags(command, "fee-receiver")
 	return command
 }

@@ -7,14 +7,14 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/proofrelay/proofrelay/internal/cli"
+	"github.com/proofrelay/proofrelay/internal/cli/console"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
 func addRequiredFlag(command *cobra.Command, value *string, name, usage string) {
 	command.Flags().StringVar(value, name, "", usage)
-	cli.RequireFlags(command, name)
+	console.RequireFlags(command, name)
 }
 
 func addScenarioFlag(command *cobra.Command, path *string) {

@@ -18,6 +18,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/bench/slowdisk"
 	"github.com/proofrelay/proofrelay/internal/bench/wallet"
 	"github.com/proofrelay/proofrelay/internal/cli"
+	"github.com/proofrelay/proofrelay/internal/cli/console"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/internal/telemetry"
 )
@@ -77,7 +78,7 @@ func newRootCommand() *cobra.Command {
 		newRunCommand(), newGenerateCommand(), newHostCommand(), newLoadCommand(), newCheckCommand(),
 		newMergeCommand(), newMisbehaveCommand(), newFaultyGatewayCommand(), newPlotCommand(),
 		newWorkerCommand(wallet.WorkerCommand, wallet.RunWorker), newWorkerCommand(customer.Command, customer.RunProcess))
-	cli.UseDecimalFlags(root)
+	console.UseDecimalFlags(root)
 	return root
 }
 
