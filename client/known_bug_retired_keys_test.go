@@ -10,7 +10,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
 )
 
-// See journal/retired-keys-without-a-quorum.md.
+// See journal/bugs/retired-keys-without-a-quorum.md.
 func TestKnownBugOfflineProofAcceptsRetiredKeys(t *testing.T) {
 	genuine := startNetwork(t)
 	genuine.replaceValidators(4)

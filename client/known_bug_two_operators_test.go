@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// See journal/one-of-two-operators-down.md.
+// See journal/bugs/one-of-two-operators-down.md.
 func TestKnownBugOneOfTwoOperatorsDownStopsResults(t *testing.T) {
 	n := startNetwork(t)
 	running, stopped := n.startMockGateway(), n.startMockGateway()

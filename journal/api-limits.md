@@ -20,7 +20,7 @@ and stalled downloads over real sockets, and checks that another client at the s
 
 ## What it costs
 
-- The connections' own rates are [bounded per address](connections-multiply-request-rate.md), by class. Total CPU
+- The connections' own rates are [bounded per address](bugs/connections-multiply-request-rate.md), by class. Total CPU
   is not bounded by these limits.
 - A request is charged 16 KiB before it sends a byte of its body. More than 4,096 new stalled requests a
   second, to the methods of one 64 MiB budget, keep it full of transfers too young to evict. Clients at

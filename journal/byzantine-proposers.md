@@ -83,7 +83,7 @@ the wire format first, which allocates under 64 kB for a million empty elements.
 proof before the reactor sees them. From version 2 on a proposal has at most 16 MiB; the consensus parameter stays at 100 MB, because it is hashed
 into every header.
 
-Votes were at first only limited to 500 a second per peer. The filter [now verifies them too](unverified-votes-are-logged.md).
+Votes were at first only limited to 500 a second per peer. The filter [now verifies them too](bugs/unverified-votes-are-logged.md).
 
 ## What an independent review of version 2 found
 

@@ -28,4 +28,4 @@ per ledger, on a shared machine. It read the wallet's source first. No payment w
 
 - While one ledger is paused, the other's first balance takes 6 to 11 s to show, because `getDenoms` waits for the symbols of vouchers.
 - A signer that hangs and ignores the end of its input outlives a command that gets SIGKILL.
-- [The cause of an old decline becomes unknown](decline-cause-is-forgotten.md).
+- [The cause of an old decline becomes unknown](bugs/decline-cause-is-forgotten.md).

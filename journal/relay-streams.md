@@ -20,7 +20,7 @@ history at every start would cost 300,000 requests for a week of Kestrel. The re
 roots and the live receipts, and searches only after more than a third of the endpoints confirm a conflict.
 Without that confirmation, one lying validator could make every relayer read the history.
 
-A forged header whose root was displaced, and that left no receipt, needs [a paced scan](displaced-forged-header-is-not-found.md).
+A forged header whose root was displaced, and that left no receipt, needs [a paced scan](bugs/displaced-forged-header-is-not-found.md).
 
 ## The gateway's RelayService
 

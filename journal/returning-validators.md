@@ -84,7 +84,7 @@ precommitted one block prevoted another in the next round.
 | Keep the latest precommit for a block in the signing state, and apply the locking rule when signing | Chosen. It costs no extra write. The signer casts the prevote that the state machine would have cast. |
 
 A record of release 0.1.0 gives the lock only if its latest message is that precommit; otherwise the log is trusted for that one height.
-The locked block has [its own file](lost-locked-block-halts-ledger.md).
+The locked block has [its own file](bugs/lost-locked-block-halts-ledger.md).
 
 ## The error that invites the override
 

@@ -20,7 +20,7 @@ serves is also its claim about the current set, so a balance or tip query confir
 
 A header is trusted if more than a third of the confirmed set signed it, or else if a quorum serves its hash. Without the
 overlap rule, replacing one validator would make all history that only one gateway keeps unconfirmable. Once at most
-a third of the current power is among a block's signers, [parent hashes](only-archive-after-set-turnover.md) confirm it.
+a third of the current power is among a block's signers, [parent hashes](bugs/only-archive-after-set-turnover.md) confirm it.
 
 The cost: a follower needs a quorum and not one endpoint, and makes a small request to each member per page. A relayer
 is exempt, because the destination's light client verifies its headers again.

@@ -3,7 +3,7 @@
 ## Problem
 
 After 1 s with a long run queue, release 0.3.0 refused every new WebSocket, whoever caused the load. One address's flood got
-[8 of 22 sockets of another address refused](floods-on-many-connections.md). The work that follows a large block can also last that long, and is no overload.
+[8 of 22 sockets of another address refused](bugs/floods-on-many-connections.md). The work that follows a large block can also last that long, and is no overload.
 
 ## Options
 

@@ -24,4 +24,4 @@ each of three runs, on a shared machine.
 ## Limits
 
 Validators send no CORS headers, so a browser confirms the current set among gateways only. A test shows the price: with a
-single gateway, retired keys can forge a balance, and with four they cannot. [That was fixed later](retired-keys-without-a-quorum.md).
+single gateway, retired keys can forge a balance, and with four they cannot. [That was fixed later](bugs/retired-keys-without-a-quorum.md).

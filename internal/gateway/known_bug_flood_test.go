@@ -55,7 +55,7 @@ func countRefusalsDuringFlood(t *testing.T, requestCount int, sendRequest, sendP
 	return refusalCount
 }
 
-// See journal/floods-on-many-connections.md.
+// See journal/bugs/floods-on-many-connections.md.
 func TestKnownBugFloodOnManyConnectionsRefusesARelayerOfItsAddress(t *testing.T) {
 	d := startGatewayDevnet(t, protocol.LatestVersion)
 	var lastIndex atomic.Uint64

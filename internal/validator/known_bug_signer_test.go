@@ -16,7 +16,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/validator/signer"
 )
 
-// No peer has received the vote that the copy lacks. See journal/restored-copy-signs-twice.md.
+// No peer has received the vote that the copy lacks. See journal/bugs/restored-copy-signs-twice.md.
 func TestKnownBugRestoredCopyResumesAfterAnUnseenVote(t *testing.T) {
 	options := defaultCluster
 	options.spareCount = 1
@@ -41,7 +41,7 @@ func TestKnownBugRestoredCopyResumesAfterAnUnseenVote(t *testing.T) {
 	require.False(t, hasResumed(), "BUG: a restored copy resumed signing at a height at which its key had already voted")
 }
 
-// TestSecondProcessWithOneKeyStopsBeforeItSigns is the control. See journal/undetectable-second-signer.md.
+// TestSecondProcessWithOneKeyStopsBeforeItSigns is the control. See journal/bugs/undetectable-second-signer.md.
 func TestKnownBugSecondProcessSignsAcrossAPartition(t *testing.T) {
 	options := defaultCluster
 	options.spareCount = 1

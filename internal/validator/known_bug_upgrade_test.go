@@ -11,7 +11,7 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// See journal/upgraded-votes-omit-network.md.
+// See journal/bugs/upgraded-votes-omit-network.md.
 func TestKnownBugUpgradedVoteIsValidOnAnotherNetwork(t *testing.T) {
 	options := defaultCluster
 	options.validatorCount = 1

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// See journal/connections-multiply-request-rate.md.
+// See journal/bugs/connections-multiply-request-rate.md.
 func TestKnownBugFloodOfShortConnectionsRefusesNewClientsOfItsAddress(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		controller := NewController(DefaultLimits, nil)

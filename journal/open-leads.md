@@ -1,40 +1,0 @@
-# Leads without a reproduction
-
-Independent testers and developers (models) noted these from reading, or from one observation. None has a test yet.
-
-| Area | Lead |
-|---|---|
-| Deposits | `TestScripts/books` failed once on a busy machine, because `deposits` printed a deposit without its transaction ID. The lookup gives up at a source's first failure; that failure is unknown. 532 more runs passed. |
-| Catch-up | By reading, a stalled validator keeps a peer's last set change after that peer was wiped, so the peer's new status can vouch for a header that its earlier snapshot source had forged. |
-| Lookups | By reading, an `internal` or `resource_exhausted` failure of `GetTransferProof` makes a transfer in flight beyond every retention look pruned. |
-| Waits | One burst of 4,500 sequenced TypeScript payments at validators had not ended after 8 minutes on an overloaded machine. One refund was seen 33 s late during an upgrade. |
-| Payouts | By reading, on protocol version 2 a run waits for the other ledger if that halts between the ends of their windows. |
-| Gateway | With a retention of 10 s and one paused validator, a new gateway had copied no older block after 90 s. |
-| Command line | `status` of a missing file reports an invalid ID. |
-| Relayer | With one current, one lagging and one dead gateway, `relayer --once` had not ended after 30 s, once. Each gateway lists the light client's roots at its own height, so [no two agree](one-validator-hides-fork-from-relayer-once.md). |
-| Sequences | By reading, both SDKs may take a sequence proof that is older than a rejection as proof that the sequence is unused. Beside a Byzantine validator, 46 of 2,388 waits gave `not_included` 30 to 91 s late. |
-
-## Leads from protocol version 4
-
-Independent testers and reviewers (models) reported these. None is known to lose funds, and none has a test yet.
-
-| Lead | Evidence |
-|---|---|
-| The pool looks a payment ID up on disk before it verifies the signature, so unsigned submissions cause reads without a penalty. | By reading |
-| Replacements count toward the pool's capacity although only one pays. In a backlog, pooled losers with ascending fees can all become replacements. | By reading |
-| With four validators, one below its disk reserve and one Byzantine report refuse all payments. | By reading |
-| Incoming transfers still consume the disk reserve. No real file system was filled in a test. | By reading |
-| A gateway reports the disk reserve only as "the validators are overloaded". | Seen |
-| `--id Order-8` and then `--id order-8` are two payments, but the reverse order is one, because the command line also looks up a payout row's spelling. | Seen; documented |
-| While the destination hangs, a repeated `transfer --id` takes 20 s. | Seen |
-| Behind a declined transfer on an ordered channel, `status` shows the transfer's own timeout, and the explorer the earlier, conditional one. | Seen |
-| Repeating a paid ID with the denom `UUSD` is a conflict in TypeScript. The command line normalizes the case. | Seen |
-| An account sequence takes 464 bytes of every validator's memory forever, for two minimum fees. | [Measured](chosen-keys.md) |
-
-## Leads from the new wallet path
-
-| Area | Lead |
-|---|---|
-| Waits | By reading, without operator keys, a gateway that has lost its route to only one ledger looks like a halt, and costs a wallet up to one backoff. |
-| Waits | A client of release 0.4.0 at gateways of 0.3.0 was 26 s late once, when its gateway paused during a relayer outage. |
-| Devnets | With `--base-port 0`, a validator once found its API port taken while many other devnets were starting. |
