@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
+	"github.com/proofrelay/proofrelay/internal/sdk/chain"
 	"github.com/proofrelay/proofrelay/internal/statusreport"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -35,12 +36,12 @@ func TestStatusNamesAnEarlierDeclinedPacket(t *testing.T) {
 	require.True(t, n.getStatus(first).Declined)
 	refundHeight := n.getStatus(first).DeclinedTimeoutHeight
 	require.NotZero(t, refundHeight)
-	require.Nil(t, statusreport.QueryConditions(n.ctx, n.kestrel.sdk, n.getStatus(first)).Channel)
+	require.Nil(t, statusreport.QueryConditions(n.ctx, chain.Unwrap(n.kestrel.sdk), n.getStatus(first)).Channel)
 
 	status := n.getStatus(second)
-	conditions := statusreport.QueryConditions(n.ctx, n.kestrel.sdk, status)
+	conditions := statusreport.QueryConditions(n.ctx, chain.Unwrap(n.kestrel.sdk), status)
 	conditions.Destination.Stall = "" // The blocks have fixed times.
-	description := statusreport.DescribeStatus(n.kestrel.sdk, status, conditions)
+	description := statusreport.DescribeStatus(chain.Unwrap(n.kestrel.sdk), status, conditions)
 	assert.NotContains(t, description, fmt.Sprint(timeoutHeight))
 	assert.NotContains(t, description, "waiting for a relayer to deliver it")
 	assert.Contains(t, description, "osprey declined an earlier transfer of its ordered channel")

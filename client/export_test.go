@@ -3,8 +3,9 @@ package client
 import (
 	"context"
 	"iter"
-	"slices"
 
+	"github.com/proofrelay/proofrelay/internal/sdk/accounting"
+	"github.com/proofrelay/proofrelay/internal/sdk/txwait"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -14,18 +15,18 @@ func (l *Ledger) DownloadBodies(
 	ctx context.Context, header *lightclient.Header, events []protocol.EncodedEvent,
 ) ([]protocol.EncodedEvent, error) {
 	block := &EncodedBlock{Header: header}
-	for index, event := range events {
+	for _, event := range events {
 		event.Body = nil
-		block.Events, block.missingIndexes = append(block.Events, event), append(block.missingIndexes, uint32(index))
+		block.Events = append(block.Events, event)
 	}
-	return block.Events, l.downloadMissingBodies(ctx, block)
+	return block.Events, l.inner.DownloadEventBodies(ctx, block, func(protocol.EventKind) bool { return true })
 }
 
 // UseFileOrder makes the next request try the endpoints in the order of the network file.
 func (l *Ledger) UseFileOrder() {
-	for _, endpoint := range slices.Concat(l.gateways, l.validators) {
-		l.pool.SuspendFor(endpoint, 0)
-		l.pool.Demote(endpoint)
+	for _, endpoint := range l.inner.ListAllEndpoints() {
+		l.inner.Pool.SuspendFor(endpoint, 0)
+		l.inner.Pool.Demote(endpoint)
 	}
 }
 
@@ -33,15 +34,12 @@ func (l *Ledger) UseFileOrder() {
 func (l *Ledger) ListStatementRows(
 	ctx context.Context, address protocol.Address, firstHeight, lastHeight uint64,
 ) iter.Seq2[StatementRow, error] {
-	return (&Statement{ledger: l, addresses: []protocol.Address{address}}).listRows(ctx, firstHeight, lastHeight)
+	return accounting.ListRows(ctx, l.inner, address, firstHeight, lastHeight)
 }
 
 // QueryWait returns the error with which the periodic query of a wait for reference would end that wait.
 func (l *Ledger) QueryWait(ctx context.Context, reference Reference) error {
-	w := &waiter{ledger: l, reference: reference}
-	w.status.Store(&Status{ID: reference.ID, State: StateUnknown})
-	_, err := w.queryQuorumStatus(ctx)
-	return err
+	return txwait.QueryOnce(ctx, l.inner, reference)
 }
 
-func (l *Ledger) RepeatWhileLinking(query func() (isDone bool)) { l.repeatWhileLinking(query) }
+func (l *Ledger) RepeatWhileLinking(query func() (isDone bool)) { l.inner.RepeatWhileLinking(query) }

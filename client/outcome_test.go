@@ -12,6 +12,7 @@ import (
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
+	"github.com/proofrelay/proofrelay/internal/sdk/chain"
 	"github.com/proofrelay/proofrelay/internal/statusreport"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -23,7 +24,7 @@ func (n *testNetwork) requireUndetermined(reference client.Reference, expectedCa
 	require.ErrorIs(n.t, status.Cause, expectedCause)
 	require.False(n.t, status.Refundable)
 	require.Zero(n.t, status.DestinationHeight)
-	require.Contains(n.t, statusreport.DescribeStatus(n.kestrel.sdk, status, statusreport.Conditions{}), "cannot be determined")
+	require.Contains(n.t, statusreport.DescribeStatus(chain.Unwrap(n.kestrel.sdk), status, statusreport.Conditions{}), "cannot be determined")
 }
 
 // pruneAllButOneValidator leaves the blocks so far only on Kestrel's last validator, which it returns.

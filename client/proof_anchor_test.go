@@ -9,6 +9,7 @@ import (
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/archive"
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
+	"github.com/proofrelay/proofrelay/internal/sdk/chain"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -118,9 +119,9 @@ func TestSealAnchorsAPaymentFromBeforeTheAccumulator(t *testing.T) {
 	n.Kestrel.CommitGovernance(protocol.Governance{Action: protocol.ActionSealHistory, Seal: builder.GetSeal()})
 	n.replaceValidators(4)
 	current := n.listCurrentFiles()[0]
-	anchor, err := n.kestrel.sdk.GetArchiveAnchor(n.ctx)
+	anchor, err := chain.Unwrap(n.kestrel.sdk).GetArchiveAnchor(n.ctx)
 	require.NoError(t, err)
-	require.NoError(t, n.kestrel.validators[0].store.GetArchive().StoreSeal(n.ctx, archive.NewReader(n.kestrel.sdk.BuildArchiveOptions()), anchor))
+	require.NoError(t, n.kestrel.validators[0].store.GetArchive().StoreSeal(n.ctx, archive.NewReader(chain.Unwrap(n.kestrel.sdk).BuildArchiveOptions()), anchor))
 	n.config = current
 	n.openClient()
 

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/sdk/chain"
 	"github.com/proofrelay/proofrelay/internal/statusreport"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -26,9 +27,9 @@ func TestStatusNamesWhatAVersion1TransferWaitsFor(t *testing.T) {
 	describeStatus := func() string {
 		n.publishBlocks()
 		status := n.getStatus(reference)
-		health := statusreport.QueryRouteHealth(n.ctx, n.kestrel.sdk, status)
+		health := statusreport.QueryRouteHealth(n.ctx, chain.Unwrap(n.kestrel.sdk), status)
 		health.Destination.Stall = "" // The blocks have fixed times.
-		return statusreport.DescribeStatus(n.kestrel.sdk, status, statusreport.Conditions{RouteHealth: health})
+		return statusreport.DescribeStatus(chain.Unwrap(n.kestrel.sdk), status, statusreport.Conditions{RouteHealth: health})
 	}
 	require.Contains(t, describeStatus(), "until the governance of osprey resumes "+voucher)
 

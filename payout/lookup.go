@@ -10,6 +10,7 @@ import (
 
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/migrate"
+	"github.com/proofrelay/proofrelay/internal/sdk/chain"
 	"github.com/proofrelay/proofrelay/payout/store"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -87,7 +88,7 @@ func (p *Payer) findEarlierPayments(ctx context.Context, entries []*Entry) error
 	}
 	o := p.options
 	search := migrate.Search{
-		Ledger: o.Ledger, Sender: p.publicKey, Store: o.Store, LastHeight: p.firstPaymentIDHeight - 1, Validity: o.Window.Validity,
+		Ledger: chain.Unwrap(o.Ledger), Sender: p.publicKey, Store: o.Store, LastHeight: p.firstPaymentIDHeight - 1, Validity: o.Window.Validity,
 		IsMemoID: o.IsMemoID, NormalizeID: o.NormalizeID, ListPaymentIDs: o.ListPaymentIDs, FirstHeight: o.FirstHeight,
 		SkipHistory: o.SkipHistory, AllowRepeats: o.AllowRepeats, OnHistory: o.OnHistory, OnGap: o.OnGap, OnLongSearch: o.OnLongSearch,
 	}

@@ -30,6 +30,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/bench/wallet"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/internal/poll"
+	"github.com/proofrelay/proofrelay/internal/sdk/chain"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -151,7 +152,8 @@ func (m *measurement) startObservers(ctx context.Context, abort context.CancelCa
 		m.background.Go(func() { abort(m.relayStats.InspectBlocks(ctx)) })
 
 		if m.plan.Scenario.FinalReplay {
-			m.recorder = misbehavior.NewRecorder(m.observerClient)
+			ledgers := m.observerClient.Ledgers()
+			m.recorder = misbehavior.NewRecorder([2]*chain.Ledger{chain.Unwrap(ledgers[0]), chain.Unwrap(ledgers[1])})
 			m.background.Go(func() { m.recorder.Run(ctx) })
 		}
 	}

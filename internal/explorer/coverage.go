@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/sdk/txstatus"
 	"github.com/proofrelay/proofrelay/internal/statusreport"
 )
 
@@ -49,10 +49,10 @@ func (l *ledger) describeGap(height uint64) error {
 
 // markHiddenCredit makes a saved transfer undetermined while its destination is unreachable, as the SDKs do, unless the
 // indexed blocks already rule out a credit. scan may be nil.
-func (l *ledger) markHiddenCredit(status *client.Status, scan *statusreport.ChannelScan) {
-	mayBeCredited := status.State == client.StateSaved && !status.Declined && !status.Refundable && (scan == nil || !scan.IsBlocked)
+func (l *ledger) markHiddenCredit(status *txstatus.Status, scan *statusreport.ChannelScan) {
+	mayBeCredited := status.State == txstatus.StateSaved && !status.Declined && !status.Refundable && (scan == nil || !scan.IsBlocked)
 	if unreachable := l.counterparty.checkReachable(); mayBeCredited && unreachable != nil {
-		status.State = client.StateUndetermined
+		status.State = txstatus.StateUndetermined
 		status.Cause = errors.New(unreachable.Message)
 	}
 }

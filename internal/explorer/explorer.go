@@ -18,13 +18,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/explorer/overview"
 	"github.com/proofrelay/proofrelay/internal/explorer/web"
 	"github.com/proofrelay/proofrelay/internal/gateway/mirror"
 	"github.com/proofrelay/proofrelay/internal/gateway/service"
 	"github.com/proofrelay/proofrelay/internal/poll"
+	"github.com/proofrelay/proofrelay/internal/sdk/txstatus"
 	"github.com/proofrelay/proofrelay/internal/statusreport"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -39,7 +39,7 @@ const (
 )
 
 // ReferenceFinder returns the state of a transaction. An update that comes with an error is what is known so far.
-type ReferenceFinder func(ctx context.Context, reference client.Reference) (service.Update, error)
+type ReferenceFinder func(ctx context.Context, reference txstatus.Reference) (service.Update, error)
 
 // Explorer serves the page of one gateway.
 type Explorer struct {

@@ -17,6 +17,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/archive"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/internal/devnet/devnettest"
+	"github.com/proofrelay/proofrelay/internal/sdk/chain"
 	"github.com/proofrelay/proofrelay/internal/validator/config"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -248,7 +249,7 @@ func (n *testNetwork) waitUntilNextBlocksArePruned() uint64 {
 	height := tip.Height() + 10
 	require.Eventually(n.t, func() bool {
 		// The validator's archive drops whole segments, and so keeps the block for longer than its API does.
-		manifests := archive.NewReader(n.Kestrel.BuildArchiveOptions()).ReadManifests(n.t.Context())
+		manifests := archive.NewReader(chain.Unwrap(n.Kestrel).BuildArchiveOptions()).ReadManifests(n.t.Context())
 		return len(manifests) == 1 && len(manifests[0].Blocks) > 0 && manifests[0].Blocks[0].First > height
 	}, testTimeout, testPollInterval)
 	return height

@@ -7,8 +7,9 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/gateway/mirror"
+	"github.com/proofrelay/proofrelay/internal/sdk/txquery"
+	"github.com/proofrelay/proofrelay/internal/sdk/txstatus"
 	"github.com/proofrelay/proofrelay/internal/statusreport"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -18,7 +19,7 @@ func (e *Explorer) getPayment(request *http.Request) (*transactionResponse, erro
 	if err != nil {
 		return nil, err
 	}
-	id, err := client.DerivePaymentID(request.URL.Query().Get("id"))
+	id, err := txstatus.DerivePaymentID(request.URL.Query().Get("id"))
 	if err != nil {
 		return nil, err
 	}
@@ -35,7 +36,7 @@ func (e *Explorer) describePaymentID(
 		use, lookupErr = l.FindPayment(ctx, sender, id)
 		return use, lookupErr
 	})
-	status := &client.Status{State: client.StateUnknown, PaymentID: id, Cause: err}
+	status := &txstatus.Status{State: txstatus.StateUnknown, PaymentID: id, Cause: err}
 	switch {
 	case connect.CodeOf(lookupErr) == connect.CodeOutOfRange:
 		status.Cause = fmt.Errorf("the payment ID is used, but this server lacks that block of %s", l.ID())
@@ -43,7 +44,7 @@ func (e *Explorer) describePaymentID(
 	case use.Record == nil:
 		status.UnusedHeight = use.Header.Height()
 	default:
-		response, err := e.describeReference(ctx, client.Reference{ID: use.Record.TransactionID})
+		response, err := e.describeReference(ctx, txstatus.Reference{ID: use.Record.TransactionID})
 		if err != nil {
 			return nil, false, err
 		}
@@ -55,7 +56,7 @@ func (e *Explorer) describePaymentID(
 
 // describeWinner returns the answer about reference, which no block has executed, if another transaction may have used
 // its payment ID. Otherwise it returns nil.
-func (e *Explorer) describeWinner(ctx context.Context, reference client.Reference) (*transactionResponse, error) {
+func (e *Explorer) describeWinner(ctx context.Context, reference txstatus.Reference) (*transactionResponse, error) {
 	if reference.LedgerID() == "" {
 		return nil, nil
 	}
@@ -63,7 +64,7 @@ func (e *Explorer) describeWinner(ctx context.Context, reference client.Referenc
 	if err != nil {
 		return nil, err
 	}
-	loser, err := mirrored.Source.DecodeReference(reference)
+	loser, err := txquery.DecodeReference(mirrored.Source.Ledger, reference)
 	if err != nil || loser.PaymentID.IsZero() {
 		return nil, err
 	}
@@ -80,13 +81,13 @@ func (e *Explorer) describeWinner(ctx context.Context, reference client.Referenc
 	if !protocol.GetPaymentContent(loser.Operation).ConflictsWith(protocol.NewPaymentContent(used.Kind, used.ChannelID, &used.Packet.Payment)) {
 		return winner, nil
 	}
-	conflict := &client.Status{ID: reference.ID, State: client.StateConflict, PaymentID: loser.PaymentID, Winner: used}
+	conflict := &txstatus.Status{ID: reference.ID, State: txstatus.StateConflict, PaymentID: loser.PaymentID, Winner: used}
 	return l.newResponse(conflict, statusreport.Conditions{}), nil
 }
 
 // addCancel completes the status of a cancel, whose sender, payment ID and fee only its block's PaymentsRecorded has.
-func (l *ledger) addCancel(status *client.Status) error {
-	status.State = client.StateCancelled
+func (l *ledger) addCancel(status *txstatus.Status) error {
+	status.State = txstatus.StateCancelled
 	_, events, err := l.Index.ReadEvents(status.Included.Height, protocol.EventPaymentsRecorded)
 	for _, event := range events {
 		for _, record := range event.(*protocol.PaymentsRecorded).Payments {

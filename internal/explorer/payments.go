@@ -5,11 +5,11 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/explorer/overview"
 	"github.com/proofrelay/proofrelay/internal/gateway/index"
 	"github.com/proofrelay/proofrelay/internal/gateway/service"
+	"github.com/proofrelay/proofrelay/internal/sdk/txstatus"
 	"github.com/proofrelay/proofrelay/internal/statement"
 	"github.com/proofrelay/proofrelay/internal/statusreport"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -18,8 +18,8 @@ import (
 // payment is a transfer or a send. Its block and its denom are those of its source. If that block is not
 // indexed, it has no ID, and has the block of its credit.
 type payment struct {
-	ID    protocol.Hash `json:"id,omitzero"`
-	State client.State  `json:"state"`
+	ID    protocol.Hash  `json:"id,omitzero"`
+	State txstatus.State `json:"state"`
 	// IsDeclined is set for an unsettled transfer that the destination has declined.
 	IsDeclined bool `json:"declined,omitempty"`
 	statusreport.Milestone
@@ -106,7 +106,7 @@ func (l *ledger) listLastPayments(height uint64, limit int) (payments []payment,
 }
 
 // readStatus returns nil if no indexed block of this ledger executed the transaction id.
-func (l *ledger) readStatus(id protocol.Hash) (*client.Status, error) {
+func (l *ledger) readStatus(id protocol.Hash) (*txstatus.Status, error) {
 	// The height is read first, so the transfer is known to have no credit at that height.
 	destinationHeight := l.counterparty.Follower.GetTip().Height
 	indexed, err := service.ReadIndexedState(l.Ledger, id)
@@ -154,7 +154,7 @@ func (l *ledger) convertPayment(row *index.Row) (payment, error) {
 	if !row.IsCrossLedger {
 		described, err := l.newPayment(row.Height, l, packet)
 		described.ID = row.TransactionID
-		described.State = client.StateExecuted
+		described.State = txstatus.StateExecuted
 		return described, err
 	}
 	if !row.HasOrigin() {
@@ -163,7 +163,7 @@ func (l *ledger) convertPayment(row *index.Row) (payment, error) {
 	packet.Denom = l.Source.Route().ConvertDenom(row.Denom)
 	described, err := l.counterparty.describeTransfer(row.TransactionID, row.Origin.SourceHeight, packet)
 	if errors.Is(err, eventlog.ErrPruned) {
-		described.State = client.StateCredited
+		described.State = txstatus.StateCredited
 		described.Milestone = statusreport.Milestone{Ledger: l.ID(), Height: row.Height, Time: row.Time}
 		described.Denom = row.Denom
 		return described, nil

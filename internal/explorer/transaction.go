@@ -7,21 +7,21 @@ import (
 	"slices"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
 	"github.com/proofrelay/proofrelay/internal/gateway/index"
 	"github.com/proofrelay/proofrelay/internal/gateway/mirror"
 	"github.com/proofrelay/proofrelay/internal/gateway/service"
+	"github.com/proofrelay/proofrelay/internal/sdk/txstatus"
 	"github.com/proofrelay/proofrelay/internal/statusreport"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-var transferStates = map[lightclient.Outcome]client.State{
-	lightclient.OutcomeIncluded:     client.StateSaved,
-	lightclient.OutcomeCredited:     client.StateCredited,
-	lightclient.OutcomeAcknowledged: client.StateAcknowledged,
-	lightclient.OutcomeRefunded:     client.StateRefunded,
+var transferStates = map[lightclient.Outcome]txstatus.State{
+	lightclient.OutcomeIncluded:     txstatus.StateSaved,
+	lightclient.OutcomeCredited:     txstatus.StateCredited,
+	lightclient.OutcomeAcknowledged: txstatus.StateAcknowledged,
+	lightclient.OutcomeRefunded:     txstatus.StateRefunded,
 }
 
 type transactionResponse struct {
@@ -30,18 +30,18 @@ type transactionResponse struct {
 	Returned    protocol.Amount `json:"returned,omitzero"`
 	DisplayMemo string          `json:"display_memo,omitempty"`
 	// status is the source of Transaction, or nil.
-	status *client.Status
+	status *txstatus.Status
 }
 
 func (e *Explorer) getTransaction(request *http.Request) (*transactionResponse, error) {
-	reference, err := client.ParseReference(request.PathValue("id"))
+	reference, err := txstatus.ParseReference(request.PathValue("id"))
 	if err != nil {
 		return nil, err
 	}
 	return e.describeReference(request.Context(), reference)
 }
 
-func (e *Explorer) describeReference(ctx context.Context, reference client.Reference) (*transactionResponse, error) {
+func (e *Explorer) describeReference(ctx context.Context, reference txstatus.Reference) (*transactionResponse, error) {
 	// The caveats come first, so that they name every block that the search did not see.
 	detail := "no block on this server has it, which does not prove that it failed" + e.describeSearchCaveats()
 	update, hasGap, err := e.findTransaction(ctx, reference)
@@ -53,20 +53,20 @@ func (e *Explorer) describeReference(ctx context.Context, reference client.Refer
 			return winner, err
 		}
 	}
-	status := &client.Status{ID: reference.ID}
+	status := &txstatus.Status{ID: reference.ID}
 	switch state := update.GetState(); {
 	case update.Transaction != nil:
 		return e.getLedger(update.Ledger).describeTransaction(ctx, reference.ID, update, hasGap)
 	case state == proofrelayv1.TransactionState_TRANSACTION_STATE_NOT_INCLUDED:
-		status.State = client.StateNotIncluded
+		status.State = txstatus.StateNotIncluded
 	case state == proofrelayv1.TransactionState_TRANSACTION_STATE_PENDING:
-		status.State = client.StatePending
+		status.State = txstatus.StatePending
 		_, status.LastFailure = update.Ledger.Submitter.GetStatus(reference.ID)
 	case state == proofrelayv1.TransactionState_TRANSACTION_STATE_REJECTED:
 		detail = "a validator reports that no block can execute it: " + update.GetRejection().GetReason()
 		return &transactionResponse{Transaction: statusreport.Transaction{ID: reference.ID, State: "rejected", Detail: detail}}, nil
 	default:
-		return &transactionResponse{Transaction: statusreport.Transaction{ID: reference.ID, State: client.StateUnknown, Detail: detail}}, nil
+		return &transactionResponse{Transaction: statusreport.Transaction{ID: reference.ID, State: txstatus.StateUnknown, Detail: detail}}, nil
 	}
 	return e.getLedger(update.Ledger).newResponse(status, statusreport.Conditions{}), nil
 }
@@ -77,14 +77,14 @@ func (e *Explorer) getLedger(mirrored *mirror.Ledger) *ledger {
 
 // findTransaction answers from the index where the lookup fails for lack of blocks or of an upstream's answer, and
 // then sets hasGap. It drops that error, which can name private addresses.
-func (e *Explorer) findTransaction(ctx context.Context, reference client.Reference) (update service.Update, hasGap bool, err error) {
+func (e *Explorer) findTransaction(ctx context.Context, reference txstatus.Reference) (update service.Update, hasGap bool, err error) {
 	lookupCtx, cancel := context.WithTimeout(ctx, upstreamTimeout)
 	defer cancel()
 	if update, err = e.findReference(lookupCtx, reference); err == nil || protocol.GetRejectionCode(err) != "" {
 		return update, false, err
 	}
 	if update.Transaction == nil && reference.LedgerID() != "" {
-		return e.findTransaction(ctx, client.Reference{ID: reference.ID})
+		return e.findTransaction(ctx, txstatus.Reference{ID: reference.ID})
 	}
 	if update.Transaction == nil {
 		return update, false, err
@@ -111,14 +111,14 @@ func (e *Explorer) describeSearchCaveats() (caveats string) {
 }
 
 // convertTransaction returns the status of an executed transaction of this ledger, and the batch of a transfer.
-func (l *ledger) convertTransaction(id protocol.Hash, indexed service.IndexedState) (*client.Status, *protocol.BatchHeader, error) {
+func (l *ledger) convertTransaction(id protocol.Hash, indexed service.IndexedState) (*txstatus.Status, *protocol.BatchHeader, error) {
 	details, err := indexed.Transaction.ReadDetails()
 	if err != nil {
 		return nil, nil, err
 	}
-	status := &client.Status{
+	status := &txstatus.Status{
 		ID:          id,
-		State:       client.StateExecuted,
+		State:       txstatus.StateExecuted,
 		Kind:        details.Kind,
 		Packet:      details.Packet,
 		Fee:         details.Fee,
@@ -137,24 +137,24 @@ func (l *ledger) convertTransaction(id protocol.Hash, indexed service.IndexedSta
 	if status.Kind == protocol.OperationCancelPayment {
 		err = l.addCancel(status)
 	}
-	if status.State == client.StateSaved {
+	if status.State == txstatus.StateSaved {
 		status.Declined = indexed.IsDeclined
 		if indexed.HasGap {
 			status.Cause = l.describeGap(status.Included.Height)
-			status.State = client.StateUndetermined
+			status.State = txstatus.StateUndetermined
 		}
 	}
 	return status, &details.Batch, err
 }
 
-func convertMilestone(milestone *index.Milestone) client.Milestone {
-	return client.Milestone(*cmp.Or(milestone, new(index.Milestone)))
+func convertMilestone(milestone *index.Milestone) txstatus.Milestone {
+	return txstatus.Milestone(*cmp.Or(milestone, new(index.Milestone)))
 }
 
-func (l *ledger) newResponse(status *client.Status, conditions statusreport.Conditions) *transactionResponse {
+func (l *ledger) newResponse(status *txstatus.Status, conditions statusreport.Conditions) *transactionResponse {
 	response := &transactionResponse{Transaction: *statusreport.NewTransaction(l.Source.Ledger, status, conditions), status: status}
 	response.DisplayMemo = protocol.EscapeText(status.Packet.Memo)
-	if status.State == client.StateRefunded {
+	if status.State == txstatus.StateRefunded {
 		response.Returned, _ = status.Packet.Amount.Add(status.Packet.Fee) // The sender once held this sum.
 	}
 	return response
@@ -174,7 +174,7 @@ func (l *ledger) describeTransaction(
 	}
 	status.Decline = update.Decline
 	var scan *statusreport.ChannelScan
-	if status.State == client.StateSaved {
+	if status.State == txstatus.StateSaved {
 		if scan, err = l.inspectSavedTransfer(ctx, status, batch); err != nil {
 			return nil, err
 		}

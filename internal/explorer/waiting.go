@@ -5,10 +5,10 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
 	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/explorer/overview"
+	"github.com/proofrelay/proofrelay/internal/sdk/txstatus"
 	"github.com/proofrelay/proofrelay/internal/statusreport"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -17,7 +17,7 @@ import (
 const maxScannedBatches = 64
 
 // isChannelClosed reports whether a refund is proven to have closed the channel of transfer before it.
-func (l *ledger) isChannelClosed(ctx context.Context, transfer *client.Status) bool {
+func (l *ledger) isChannelClosed(ctx context.Context, transfer *txstatus.Status) bool {
 	value, err := l.readState(ctx, protocol.BuildChannelKey(transfer.ChannelID), 0)
 	if err != nil {
 		return false
@@ -39,7 +39,7 @@ func (l *ledger) readState(ctx context.Context, key []byte, minHeight uint64) ([
 
 // inspectSavedTransfer adds to status what the transfer waits for. It returns nil unless the channel is ordered.
 func (l *ledger) inspectSavedTransfer(
-	ctx context.Context, status *client.Status, batch *protocol.BatchHeader,
+	ctx context.Context, status *txstatus.Status, batch *protocol.BatchHeader,
 ) (*statusreport.ChannelScan, error) {
 	destination := l.counterparty
 	// The height is read before the delivery, so the transfer is known to have no credit at that height.
@@ -49,7 +49,7 @@ func (l *ledger) inspectSavedTransfer(
 		return nil, err
 	}
 	if delivery != nil && delivery.Credited.IsSet(status.PacketIndex) {
-		status.State = client.StateCredited
+		status.State = txstatus.StateCredited
 		return nil, nil
 	}
 	status.Declined = status.Declined || delivery != nil
@@ -78,7 +78,7 @@ func (l *ledger) inspectSavedTransfer(
 }
 
 // scanEarlierPackets sets Deciding, IsExact and IsBlocked for a transfer of an ordered channel.
-func (l *ledger) scanEarlierPackets(status *client.Status, scan *statusreport.ChannelScan) error {
+func (l *ledger) scanEarlierPackets(status *txstatus.Status, scan *statusreport.ChannelScan) error {
 	batches := slices.DeleteFunc(l.tracker.ListUnsettledBatches(), func(batch overview.Batch) bool {
 		return batch.ID.StreamID != status.StreamID || batch.ID.BatchIndex > status.BatchIndex
 	})

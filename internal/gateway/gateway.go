@@ -28,7 +28,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/apiserver"
 	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
 	"github.com/proofrelay/proofrelay/internal/apiserver/eventloop"
@@ -39,13 +38,15 @@ import (
 	"github.com/proofrelay/proofrelay/internal/gateway/operator"
 	"github.com/proofrelay/proofrelay/internal/gateway/walletsocket"
 	"github.com/proofrelay/proofrelay/internal/gctuner"
+	"github.com/proofrelay/proofrelay/internal/sdk/chain"
+	"github.com/proofrelay/proofrelay/internal/sdk/netconfig"
 	"github.com/proofrelay/proofrelay/internal/telemetry"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // Options configures a gateway.
 type Options struct {
-	Network       *client.Network
+	Network       *netconfig.Network
 	Directory     string
 	ListenAddress string
 	// RelayListenAddress, if set, also serves the ledgers' APIs, with limits that wallets cannot use up.
@@ -119,7 +120,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) (err err
 			return err
 		}
 	}
-	upstream, err := client.New(selectUpstreams(options.Network, options.Upstreams))
+	upstream, err := chain.New(selectUpstreams(options.Network, options.Upstreams))
 	if err != nil {
 		return fmt.Errorf("upstream endpoints: %w", err)
 	}
@@ -147,7 +148,7 @@ func newOperator(options Options) (*operator.Operator, error) {
 
 // selectUpstreams returns network with only the endpoints to follow. The file's own gateways are never
 // among them, because that list normally includes this gateway.
-func selectUpstreams(network *client.Network, gatewayURLs []string) *client.Network {
+func selectUpstreams(network *netconfig.Network, gatewayURLs []string) *netconfig.Network {
 	selected := *network
 	selected.Gateways = groupByOperator(network, gatewayURLs)
 	selected.Ledgers = slices.Clone(network.Ledgers)
@@ -161,7 +162,7 @@ func selectUpstreams(network *client.Network, gatewayURLs []string) *client.Netw
 
 // groupByOperator returns gatewayURLs as entries of client.Network.Gateways. Those that network lists in one entry
 // stay in one, so that the processes of a single operator are no quorum.
-func groupByOperator(network *client.Network, gatewayURLs []string) (entries []string) {
+func groupByOperator(network *netconfig.Network, gatewayURLs []string) (entries []string) {
 	entryIndexes := make(map[int]int)
 	for _, url := range gatewayURLs {
 		url = baseurl.InheritCredentials(url, network.ListGatewayURLs())

@@ -7,11 +7,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/archive"
 	"github.com/proofrelay/proofrelay/internal/gateway/index"
 	"github.com/proofrelay/proofrelay/internal/gateway/mirror"
 	"github.com/proofrelay/proofrelay/internal/migrate/gatewaystore"
+	"github.com/proofrelay/proofrelay/internal/sdk/chain"
+	"github.com/proofrelay/proofrelay/internal/sdk/netconfig"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -49,7 +50,7 @@ func openStorage(options Options, ledgers *mirror.Options) (closeAll func() erro
 	if len(options.Upstreams) > 0 || len(network.Gateways) == 0 {
 		return closeAll, nil
 	}
-	listed, err := client.New(selectUpstreams(network, network.ListGatewayURLs()))
+	listed, err := chain.New(selectUpstreams(network, network.ListGatewayURLs()))
 	if err != nil {
 		return closeAll, err
 	}
@@ -68,7 +69,7 @@ func openStorage(options Options, ledgers *mirror.Options) (closeAll func() erro
 // identifyNetwork returns what the index records of its network. The file of a network that started at
 // version 1 gains its network ID only during the upgrade, which the index must survive, so its genesis time
 // stands in.
-func identifyNetwork(network *client.Network) protocol.Route {
+func identifyNetwork(network *netconfig.Network) protocol.Route {
 	route := protocol.Route{NetworkID: network.NetworkID, SourceID: network.Ledgers[0].ID, DestinationID: network.Ledgers[1].ID}
 	if network.GenesisVersion < protocol.Version2 {
 		route.NetworkID = protocol.HashBytes(network.GenesisTime.UTC().AppendFormat(nil, time.RFC3339Nano))

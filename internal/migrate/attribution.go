@@ -8,8 +8,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/parallel"
+	"github.com/proofrelay/proofrelay/internal/sdk/txbuild"
 	"github.com/proofrelay/proofrelay/payout/store"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -214,7 +214,7 @@ func (s *Search) findNonce(payment *payment, nonces []protocol.Nonce, startIndex
 // into consecutive signing windows of length validity, and each transaction expired at the end of its window.
 func (s *Search) computeWindowEnd(height uint64) uint64 {
 	schedule := s.Ledger.Schedule()
-	blockCount := min(schedule.CountBlocks(cmp.Or(s.Validity, client.DefaultValidity)), protocol.GetMaxValidityBlocks(schedule.BlockInterval))
+	blockCount := min(schedule.CountBlocks(cmp.Or(s.Validity, txbuild.DefaultValidity)), protocol.GetMaxValidityBlocks(schedule.BlockInterval))
 	return (height+blockCount-2)/blockCount*blockCount + 1
 }
 

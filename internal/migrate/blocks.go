@@ -12,7 +12,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/sdk/chain"
+	"github.com/proofrelay/proofrelay/internal/sdk/sdkerr"
 	"github.com/proofrelay/proofrelay/internal/statement"
 	"github.com/proofrelay/proofrelay/payout/store"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -129,7 +130,7 @@ func (s *Search) readBlocks(ctx context.Context, heights heightRange) (gaps []he
 				remaining.FirstHeight = height + 1
 				return s.Store.Update(func(tx store.Transaction) error { return errors.Join(s.putPayments(tx, payments), markRead(tx, read)) })
 			})
-			if s.OnGap == nil || (!errors.Is(err, client.ErrHistoryPruned) && !errors.Is(err, client.ErrArchiveUnavailable)) {
+			if s.OnGap == nil || (!errors.Is(err, sdkerr.ErrHistoryPruned) && !errors.Is(err, sdkerr.ErrArchiveUnavailable)) {
 				break
 			}
 			gap, gapErr := s.findGap(ctx, remaining, err)
@@ -153,11 +154,11 @@ func (s *Search) readBlocks(ctx context.Context, heights heightRange) (gaps []he
 // findGap returns the missing blocks at the start of heights, whose download has failed with readErr. The error is nil only
 // if the range is not empty and every endpoint lacks it. With an error, the blocks after the range can still be read.
 func (s *Search) findGap(ctx context.Context, heights heightRange, readErr error) (heightRange, error) {
-	var gap client.Gap
+	var gap chain.Gap
 	err := readErr
-	if errors.Is(readErr, client.ErrHistoryPruned) {
+	if errors.Is(readErr, sdkerr.ErrHistoryPruned) {
 		if gap, err = s.Ledger.FindGap(ctx, heights.FirstHeight); err == nil && gap.NextHeight <= heights.FirstHeight {
-			err = fmt.Errorf("%w: the endpoints now have the block", client.ErrUnavailable)
+			err = fmt.Errorf("%w: the endpoints now have the block", sdkerr.ErrUnavailable)
 		}
 		if err != nil {
 			err = &UnreadBlockError{Height: heights.FirstHeight, err: err}
@@ -203,9 +204,9 @@ func (s *Search) readPayments(ctx context.Context, heights heightRange, commit f
 }
 
 // appendPayments appends the sender's payments in block, without the announcements of release 0.3.0.
-func (s *Search) appendPayments(payments []*payment, block *client.Block) ([]*payment, error) {
+func (s *Search) appendPayments(payments []*payment, block *chain.Block) ([]*payment, error) {
 	sender := s.Sender.Address()
-	addPayment := func(id protocol.Hash, destination *client.Ledger, executed protocol.Payment, timeoutHeight uint64) {
+	addPayment := func(id protocol.Hash, destination *chain.Ledger, executed protocol.Payment, timeoutHeight uint64) {
 		withdrawal := Withdrawal{
 			Receiver: protocol.FormatAddress(destination.ID(), executed.Receiver),
 			Coin:     protocol.Coin{Denom: executed.Denom, Amount: executed.Amount},

@@ -11,8 +11,9 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/eventlog"
+	"github.com/proofrelay/proofrelay/internal/sdk/accounting"
+	"github.com/proofrelay/proofrelay/internal/sdk/chain"
 	"github.com/proofrelay/proofrelay/payout/store"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -26,7 +27,7 @@ const (
 	// exchangeVersions has only the key "database", which release 0.3.0 set to lastExchangeVersion.
 	exchangeVersions store.Table[int] = "versions"
 	// exchangeCursors has "deposits", the next block to credit, and "start", the lowest credited block if that is not the first.
-	exchangeCursors store.Table[client.Cursor] = "v1/cursors"
+	exchangeCursors store.Table[accounting.Cursor] = "v1/cursors"
 	// exchangeCredits is keyed by "DENOM MEMO".
 	exchangeCredits store.Table[protocol.Amount] = "v1/credits"
 	// exchangeGaps and exchangePendingRanges map the first height of each uncredited range below the cursor to its last.
@@ -155,7 +156,7 @@ func ParseExchange(tables ExchangeTables) (_ *Exchange, err error) {
 
 // CheckOwner fails if e is not of sender on ledger. A database of release 0.1.0 or 0.2.0 names neither, so its transactions,
 // its cursor and its denoms are compared with them.
-func (e *Exchange) CheckOwner(ctx context.Context, ledger *client.Ledger, sender protocol.PublicKey) (err error) {
+func (e *Exchange) CheckOwner(ctx context.Context, ledger *chain.Ledger, sender protocol.PublicKey) (err error) {
 	stored, isBound := decodeTable(e.tables, metadataTable, &err)[metadataKey]
 	if isBound && (stored.NetworkID != ledger.Identity().NetworkID || stored.Sender != protocol.FormatAddress(ledger.ID(), sender.Address())) {
 		return cmp.Or(err, fmt.Errorf("it belongs to %s of network %s", stored.Sender, stored.NetworkID))
@@ -170,7 +171,7 @@ func (e *Exchange) CheckOwner(ctx context.Context, ledger *client.Ledger, sender
 		return err
 	}
 	parameters, err := ledger.GetParameters(ctx)
-	if err := cmp.Or(err, ledger.CheckStartHeight(tip, "cursor", e.cursorHeight)); err != nil {
+	if err := cmp.Or(err, accounting.CheckStartHeight(ledger, tip, "cursor", e.cursorHeight)); err != nil {
 		return err
 	}
 	for _, balance := range e.Balances {
@@ -183,7 +184,7 @@ func (e *Exchange) CheckOwner(ctx context.Context, ledger *client.Ledger, sender
 }
 
 // checkExchangeSigner fails if withdrawals have transactions, and none is of sender on ledger.
-func checkExchangeSigner(withdrawals map[string]exchangeWithdrawal, ledger *client.Ledger, sender protocol.PublicKey) (mismatch error) {
+func checkExchangeSigner(withdrawals map[string]exchangeWithdrawal, ledger *chain.Ledger, sender protocol.PublicKey) (mismatch error) {
 	for id, withdrawal := range withdrawals {
 		signed, err := protocol.DecodeTransaction(withdrawal.Transaction)
 		if err != nil {

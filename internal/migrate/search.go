@@ -8,7 +8,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/sdk/accounting"
+	"github.com/proofrelay/proofrelay/internal/sdk/chain"
+	"github.com/proofrelay/proofrelay/internal/sdk/sdkerr"
+	"github.com/proofrelay/proofrelay/internal/sdk/txquery"
+	"github.com/proofrelay/proofrelay/internal/sdk/txstatus"
 	"github.com/proofrelay/proofrelay/payout/store"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -18,7 +22,7 @@ var ErrUnattributedPayment = errors.New("it may already be paid")
 
 // Search finds the payments that earlier releases made from one account. payout.Options documents the fields that it shares.
 type Search struct {
-	Ledger *client.Ledger
+	Ledger *chain.Ledger
 	Sender protocol.PublicKey
 	Store  store.Store
 	// LastHeight is the last height that accepts no payment IDs.
@@ -55,7 +59,7 @@ func (s *Search) FindPayments(ctx context.Context, withdrawals []Withdrawal) (fi
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := s.Ledger.CheckStartHeight(tip, "first_height", s.FirstHeight); err != nil {
+	if err := accounting.CheckStartHeight(s.Ledger, tip, "first_height", s.FirstHeight); err != nil {
 		return nil, nil, err
 	}
 	searched := heightRange{max(s.FirstHeight, 1), min(s.LastHeight, tip.Height())}
@@ -71,7 +75,7 @@ func (s *Search) FindPayments(ctx context.Context, withdrawals []Withdrawal) (fi
 	isBestEffort := s.OnGap != nil && historyErr != nil
 	if historyErr == nil && tip.Height() < s.LastHeight {
 		historyErr = fmt.Errorf("%w: ledger %s is at height %d, and payments of earlier releases can execute until height %d",
-			client.ErrUnavailable, s.Ledger.ID(), tip.Height(), s.LastHeight)
+			sdkerr.ErrUnavailable, s.Ledger.ID(), tip.Height(), s.LastHeight)
 	}
 	findings = make([]Finding, len(withdrawals))
 	err = s.Store.Update(func(tx store.Transaction) error {
@@ -84,7 +88,7 @@ func (s *Search) FindPayments(ctx context.Context, withdrawals []Withdrawal) (fi
 			return slices.ContainsFunc(gaps, func(gap heightRange) bool { return gap.intersect(heights) == heights })
 		})
 		if len(unread) > 0 {
-			historyErr = cmp.Or(historyErr, fmt.Errorf("%w: the store has lost block %d", client.ErrUnavailable, unread[0].FirstHeight))
+			historyErr = cmp.Or(historyErr, fmt.Errorf("%w: the store has lost block %d", sdkerr.ErrUnavailable, unread[0].FirstHeight))
 		}
 		return s.attributePayments(ctx, tx, withdrawals, findings, historyErr == nil || isBestEffort)
 	})
@@ -114,7 +118,7 @@ func (s *Search) FindPayments(ctx context.Context, withdrawals []Withdrawal) (fi
 func (s *Search) refreshFindings(ctx context.Context, findings []Finding, tipHeight uint64) error {
 	var records []*Record
 	var owners []*Finding
-	var references []client.Reference
+	var references []txstatus.Reference
 	for index := range findings {
 		finding := &findings[index]
 		for recordIndex := range finding.Records {
@@ -122,34 +126,34 @@ func (s *Search) refreshFindings(ctx context.Context, findings []Finding, tipHei
 			if record.State == StateRefunded || finding.hasState(StatePaid) {
 				continue
 			}
-			reference := client.Reference{ID: record.TransactionID}
+			reference := txstatus.Reference{ID: record.TransactionID}
 			if record.State == StateSigned {
 				var err error
-				if reference, err = client.NewReference(record.Transaction); err != nil {
+				if reference, err = txstatus.NewReference(record.Transaction); err != nil {
 					return fmt.Errorf("stored transaction of id %q: %w", record.ID, err)
 				}
 			}
 			records, owners, references = append(records, record), append(owners, finding), append(references, reference)
 		}
 	}
-	statuses, err := s.Ledger.GetStatuses(ctx, references)
+	statuses, err := txquery.GetStatuses(ctx, s.Ledger, references)
 	if err != nil {
 		return err
 	}
 	executions := make(map[heightRange]rangeExecutions)
 	for index, record := range records {
 		switch status := statuses[index]; {
-		case status.State == client.StateNotIncluded:
+		case status.State == txstatus.StateNotIncluded:
 		case status.Included.Height != 0:
 			record.State = ConvertState(status.State)
-			if errors.Is(status.Cause, client.ErrHistoryPruned) {
+			if errors.Is(status.Cause, sdkerr.ErrHistoryPruned) {
 				owners[index].Err = status.Cause
 			}
 		case record.State == StateSigned:
 			err := s.resolveSignedRecord(ctx, record, tipHeight, executions)
 			owners[index].Err = cmp.Or(err, owners[index].Err)
 		case status.HistoryIncomplete:
-			owners[index].Err = cmp.Or(status.Cause, client.ErrHistoryPruned)
+			owners[index].Err = cmp.Or(status.Cause, sdkerr.ErrHistoryPruned)
 		}
 	}
 	for index := range findings {
@@ -159,11 +163,11 @@ func (s *Search) refreshFindings(ctx context.Context, findings []Finding, tipHei
 }
 
 // ConvertState takes the state of an executed send or transfer.
-func ConvertState(state client.State) State {
+func ConvertState(state txstatus.State) State {
 	switch state {
-	case client.StateCredited, client.StateAcknowledged, client.StateExecuted:
+	case txstatus.StateCredited, txstatus.StateAcknowledged, txstatus.StateExecuted:
 		return StatePaid
-	case client.StateRefunded:
+	case txstatus.StateRefunded:
 		return StateRefunded
 	default:
 		return StateSaved
@@ -185,7 +189,7 @@ func (s *Search) resolveSignedRecord(ctx context.Context, record *Record, tipHei
 	}
 	if tipHeight < transaction.ValidUntilHeight {
 		return fmt.Errorf("%w: transaction %s, which an earlier release signed for id %q, can execute until height %d",
-			client.ErrUnavailable, record.TransactionID, record.ID, transaction.ValidUntilHeight)
+			sdkerr.ErrUnavailable, record.TransactionID, record.ID, transaction.ValidUntilHeight)
 	}
 	heights := heightRange{transaction.GetFirstValidHeight(s.Ledger.Schedule().BlockInterval), transaction.ValidUntilHeight}
 	executed, isRead := executions[heights]

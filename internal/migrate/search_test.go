@@ -22,6 +22,7 @@ import (
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/internal/devnet/devnettest"
+	"github.com/proofrelay/proofrelay/internal/sdk/chain"
 	"github.com/proofrelay/proofrelay/payout/store"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -60,7 +61,7 @@ func startSearchTest(t *testing.T, gateways ...string) *searchTest {
 	require.NoError(t, err)
 	t.Cleanup(opened.Close)
 	s.Search = Search{
-		Ledger: opened.Ledgers()[0], Sender: s.key.PublicKey(), Store: openStore(t), Validity: protocol.MaxValidity,
+		Ledger: chain.Unwrap(opened.Ledgers()[0]), Sender: s.key.PublicKey(), Store: openStore(t), Validity: protocol.MaxValidity,
 		NormalizeID: strings.ToLower, ListPaymentIDs: func(id string) []string { return []string{strings.ToLower(id)} },
 	}
 	return s

@@ -8,8 +8,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/poll"
+	"github.com/proofrelay/proofrelay/internal/sdk/chain"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -23,7 +23,7 @@ import (
 var errLagging = errors.New("a proven state is older than the evidence to compare")
 
 // getLightClient returns the proven light client of ledger and the height of its proof. It returns nil before version 4.
-func getLightClient(ctx context.Context, ledger *client.Ledger) (state *protocol.LightClientState, height uint64, err error) {
+func getLightClient(ctx context.Context, ledger *chain.Ledger) (state *protocol.LightClientState, height uint64, err error) {
 	entry, err := ledger.GetStateEntry(ctx, protocol.BuildLightClientKey())
 	if err == nil && entry.Value != nil {
 		state, err = protocol.DecodeLightClientState(entry.Value)

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/poll"
+	"github.com/proofrelay/proofrelay/internal/sdk/chain"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -13,8 +13,8 @@ const incomePollInterval = 30 * time.Second
 
 // trackIncome counts each increase of feeReceiver's verified balances until ctx ends. An accepted upload
 // proves no fee, because a proposer may hold another relayer's copy of the message.
-func (m *metrics) trackIncome(ctx context.Context, ledger *client.Ledger, feeReceiver protocol.Address) {
-	var previous *client.Balances
+func (m *metrics) trackIncome(ctx context.Context, ledger *chain.Ledger, feeReceiver protocol.Address) {
+	var previous *chain.Balances
 	for delay := time.Duration(0); poll.Sleep(ctx, delay) == nil; delay = incomePollInterval {
 		balances, err := ledger.GetBalances(ctx, feeReceiver)
 		if err != nil {

@@ -13,6 +13,7 @@ import (
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/internal/relayer/upstream"
+	"github.com/proofrelay/proofrelay/internal/sdk/txquery"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -120,7 +121,7 @@ func (v *holdVerifier) downloadBatch(ctx context.Context, id protocol.BatchID) (
 			},
 		})
 		if err == nil {
-			sent, err = v.source.Ledger.GetSentBatch(ctx, sourceHeight, id, nil)
+			sent, err = txquery.GetSentBatch(ctx, v.source.Ledger, sourceHeight, id, nil)
 		}
 		if err == nil {
 			break

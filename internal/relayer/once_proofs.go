@@ -4,15 +4,15 @@ import (
 	"context"
 	"encoding/binary"
 
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/poll"
+	"github.com/proofrelay/proofrelay/internal/sdk/chain"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // The functions of this file read proven state. They repeat a failed query, and so fail only when ctx ends.
 
 // findBatchKey returns the first batch from start on that has a key with prefix, or nil.
-func findBatchKey(ctx context.Context, ledger *client.Ledger, prefix byte, start protocol.BatchID) (id *protocol.BatchID, err error) {
+func findBatchKey(ctx context.Context, ledger *chain.Ledger, prefix byte, start protocol.BatchID) (id *protocol.BatchID, err error) {
 	startKey := protocol.BuildStateKey(prefix, start.StreamID, start.BatchIndex)
 	err = poll.WaitUntil(ctx, completionPollInterval, func() bool {
 		key, _, err := ledger.FindStateEntry(ctx, startKey)
@@ -25,7 +25,7 @@ func findBatchKey(ctx context.Context, ledger *client.Ledger, prefix byte, start
 }
 
 // getSendState returns the zero state for an absent stream, which has sent no batch.
-func getSendState(ctx context.Context, source *client.Ledger, streamID uint64) (state protocol.SendState, err error) {
+func getSendState(ctx context.Context, source *chain.Ledger, streamID uint64) (state protocol.SendState, err error) {
 	err = poll.WaitUntil(ctx, completionPollInterval, func() bool {
 		entry, err := source.GetStateEntry(ctx, protocol.BuildSendStateKey(streamID))
 		state, _ = protocol.DecodeSendState(entry.Value)
@@ -35,7 +35,7 @@ func getSendState(ctx context.Context, source *client.Ledger, streamID uint64) (
 }
 
 // listStreamIDs returns the streams that have a batch key with prefix on ledger.
-func listStreamIDs(ctx context.Context, ledger *client.Ledger, prefix byte) (streamIDs []uint64, err error) {
+func listStreamIDs(ctx context.Context, ledger *chain.Ledger, prefix byte) (streamIDs []uint64, err error) {
 	for streamID := uint64(0); ; {
 		id, err := findBatchKey(ctx, ledger, prefix, protocol.BatchID{StreamID: streamID})
 		if id == nil {
@@ -47,7 +47,7 @@ func listStreamIDs(ctx context.Context, ledger *client.Ledger, prefix byte) (str
 }
 
 // listSendStates returns, by stream ID, the source's state of each stream that has a batch key with prefix on ledger.
-func listSendStates(ctx context.Context, ledger *client.Ledger, prefix byte, source *client.Ledger) (map[uint64]protocol.SendState, error) {
+func listSendStates(ctx context.Context, ledger *chain.Ledger, prefix byte, source *chain.Ledger) (map[uint64]protocol.SendState, error) {
 	streamIDs, err := listStreamIDs(ctx, ledger, prefix)
 	if err != nil {
 		return nil, err
@@ -64,7 +64,7 @@ func listSendStates(ctx context.Context, ledger *client.Ledger, prefix byte, sou
 }
 
 // listEndIndexes returns, by stream ID, the next batch index of each stream of source that has a batch in flight.
-func listEndIndexes(ctx context.Context, source *client.Ledger) (map[uint64]uint64, error) {
+func listEndIndexes(ctx context.Context, source *chain.Ledger) (map[uint64]uint64, error) {
 	states, err := listSendStates(ctx, source, protocol.KeyPrefixCommitment, source)
 	endIndexes := make(map[uint64]uint64, len(states))
 	for streamID, state := range states {
@@ -74,7 +74,7 @@ func listEndIndexes(ctx context.Context, source *client.Ledger) (map[uint64]uint
 }
 
 // waitForDeletion returns once ledger has no batch key with prefix below the endIndexes of its stream.
-func waitForDeletion(ctx context.Context, ledger *client.Ledger, prefix byte, endIndexes map[uint64]uint64) error {
+func waitForDeletion(ctx context.Context, ledger *chain.Ledger, prefix byte, endIndexes map[uint64]uint64) error {
 	var start protocol.BatchID
 	return poll.RepeatStep(ctx, completionPollInterval, func() (bool, error) {
 		for {
@@ -92,7 +92,7 @@ func waitForDeletion(ctx context.Context, ledger *client.Ledger, prefix byte, en
 
 // waitForPruning returns once destination has no receipt that the source's settled_below has passed by now. A declined
 // packet holds that watermark back until its timeout, and it never passes a receipt that a fork left.
-func waitForPruning(ctx context.Context, destination *client.Ledger) error {
+func waitForPruning(ctx context.Context, destination *chain.Ledger) error {
 	states, err := listSendStates(ctx, destination, protocol.KeyPrefixReceipt, destination.Counterparty())
 	if err != nil {
 		return err

@@ -11,16 +11,17 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/endpoints/baseurl"
 	"github.com/proofrelay/proofrelay/internal/relayer/observer"
+	"github.com/proofrelay/proofrelay/internal/sdk/chain"
+	"github.com/proofrelay/proofrelay/internal/sdk/netconfig"
 	"github.com/proofrelay/proofrelay/internal/telemetry"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // Options configures Run.
 type Options struct {
-	Network *client.Network
+	Network *netconfig.Network
 	// FeeReceivers maps each ledger ID to the address that earns the relay fees on that ledger.
 	FeeReceivers map[string]protocol.Address
 	// Once makes Run return when every transfer that was saved before its start is settled.
@@ -36,8 +37,8 @@ type Options struct {
 }
 
 // OpenClient returns a client of o.Network that uses o.Transport.
-func (o *Options) OpenClient() (*client.Client, error) {
-	networkClient, err := client.New(o.Network)
+func (o *Options) OpenClient() (*chain.Client, error) {
+	networkClient, err := chain.New(o.Network)
 	if err != nil || o.Transport == nil {
 		return networkClient, err
 	}
@@ -50,7 +51,7 @@ func (o *Options) OpenClient() (*client.Client, error) {
 }
 
 // SelectEndpoints applies the --endpoints flag to network. Its value is empty, "validators", or the URLs of gateways.
-func SelectEndpoints(network *client.Network, selection []string) error {
+func SelectEndpoints(network *netconfig.Network, selection []string) error {
 	if len(selection) == 0 {
 		return nil
 	}
@@ -70,7 +71,7 @@ func SelectEndpoints(network *client.Network, selection []string) error {
 }
 
 // ParseFeeReceivers parses one address of each ledger of network, in any order.
-func ParseFeeReceivers(network *client.Network, addresses []string) (map[string]protocol.Address, error) {
+func ParseFeeReceivers(network *netconfig.Network, addresses []string) (map[string]protocol.Address, error) {
 	const field = "fee_receiver"
 	feeReceivers := make(map[string]protocol.Address)
 	for _, text := range addresses {
@@ -92,7 +93,7 @@ func ParseFeeReceivers(network *client.Network, addresses []string) (map[string]
 	return feeReceivers, checkFeeReceivers(network, feeReceivers)
 }
 
-func checkFeeReceivers(network *client.Network, feeReceivers map[string]protocol.Address) error {
+func checkFeeReceivers(network *netconfig.Network, feeReceivers map[string]protocol.Address) error {
 	for _, ledger := range network.Ledgers {
 		if _, found := feeReceivers[ledger.ID]; !found {
 			return protocol.Rejectf(protocol.CodeInvalidField, "fee_receiver", "", "has no address of ledger %q, expected one per ledger", ledger.ID)

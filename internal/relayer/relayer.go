@@ -26,10 +26,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/relayer/observer"
 	"github.com/proofrelay/proofrelay/internal/relayer/transport"
 	"github.com/proofrelay/proofrelay/internal/relayer/upstream"
+	"github.com/proofrelay/proofrelay/internal/sdk/chain"
 	"github.com/proofrelay/proofrelay/internal/telemetry"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -77,7 +77,7 @@ func Run(ctx context.Context, options Options) error {
 	return group.Wait()
 }
 
-func newPool(ledger *client.Ledger, metrics *metrics, logger *slog.Logger) *upstream.Pool {
+func newPool(ledger *chain.Ledger, metrics *metrics, logger *slog.Logger) *upstream.Pool {
 	return upstream.NewPool(ledger, func(endpoint *upstream.Endpoint, reason error) {
 		metrics.suspensions.WithLabelValues(ledger.ID(), endpoint.URL).Inc()
 		// The validator controls part of the reason, so its length is limited.

@@ -1,7 +1,7 @@
 package statusreport
 
 import (
-	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/sdk/txstatus"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -11,7 +11,7 @@ type StateReader func(key []byte, minHeight uint64) []byte
 // ResolveDeclineCause returns status, or a copy with the cause of a decline on an ordered channel that its proof leaves
 // unknown. That proof cannot tell an inflow limit from an uncredited predecessor. The destination's end of the channel can,
 // because it stays at the first uncredited sequence until the channel has closed.
-func ResolveDeclineCause(status *client.Status, readState StateReader) *client.Status {
+func ResolveDeclineCause(status *txstatus.Status, readState StateReader) *txstatus.Status {
 	if status.Decline == nil || status.Decline.Cause != protocol.DeclineUnknown || !status.Ordered {
 		return status
 	}

@@ -6,8 +6,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/blocktime"
+	"github.com/proofrelay/proofrelay/internal/sdk/chain"
+	"github.com/proofrelay/proofrelay/internal/sdk/txstatus"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -34,29 +35,29 @@ type RouteHealth struct {
 }
 
 // MayBeBlocked reports whether status is an undelivered version 1 transfer, whose batch can wait for a pause or limit.
-func MayBeBlocked(status *client.Status) bool {
-	return status.State == client.StateSaved && !status.Declined && !protocol.IsSharedStream(status.StreamID)
+func MayBeBlocked(status *txstatus.Status) bool {
+	return status.State == txstatus.StateSaved && !status.Declined && !protocol.IsSharedStream(status.StreamID)
 }
 
-func isUndelivered(status *client.Status) bool {
-	return status.State == client.StateSaved && !status.Refundable && status.DestinationHeight != 0
+func isUndelivered(status *txstatus.Status) bool {
+	return status.State == txstatus.StateSaved && !status.Refundable && status.DestinationHeight != 0
 }
 
 // QueryRouteHealth asks ledger and its counterparty, unless the description of status does not depend on them.
-func QueryRouteHealth(ctx context.Context, ledger *client.Ledger, status *client.Status) (health RouteHealth) {
+func QueryRouteHealth(ctx context.Context, ledger *chain.Ledger, status *txstatus.Status) (health RouteHealth) {
 	if isUndelivered(status) {
 		health.Destination = queryHealth(ctx, ledger.Counterparty())
 	}
 	if isUndelivered(status) && MayBeBlocked(status) {
 		health.DestinationParameters, _ = ledger.Counterparty().GetParameters(ctx) // Destination reports an outage.
 	}
-	if isUndelivered(status) || (status.State == client.StateSaved && status.Refundable) || status.State == client.StateCredited {
+	if isUndelivered(status) || (status.State == txstatus.StateSaved && status.Refundable) || status.State == txstatus.StateCredited {
 		health.Source = queryHealth(ctx, ledger)
 	}
 	return health
 }
 
-func queryHealth(ctx context.Context, ledger *client.Ledger) Health {
+func queryHealth(ctx context.Context, ledger *chain.Ledger) Health {
 	header, summary, err := ledger.GetSummary(ctx)
 	switch {
 	case err == nil:
@@ -69,12 +70,12 @@ func queryHealth(ctx context.Context, ledger *client.Ledger) Health {
 }
 
 // GetOverdueDuration returns the age from which the next block of ledger, or a delivery to it, is overdue.
-func GetOverdueDuration(ledger *client.Ledger) time.Duration {
+func GetOverdueDuration(ledger *chain.Ledger) time.Duration {
 	return 2*ledger.Schedule().BlockInterval + overdueMargin
 }
 
 // DescribeStall returns "" unless the block after that of latestBlockTime is overdue, or its age is unknown.
-func DescribeStall(ledger *client.Ledger, latestBlockTime time.Time) string {
+func DescribeStall(ledger *chain.Ledger, latestBlockTime time.Time) string {
 	age := time.Since(latestBlockTime)
 	if blocktime.IsAhead(latestBlockTime) {
 		return fmt.Sprintf("%s may be stalled, since its latest block is dated %s ahead of the local clock", ledger.ID(), -age.Round(time.Second))
@@ -86,7 +87,7 @@ func DescribeStall(ledger *client.Ledger, latestBlockTime time.Time) string {
 }
 
 // QueryStall is DescribeStall for tip. If tip is dated in the future, it waits until the next block arrives or is overdue.
-func QueryStall(ctx context.Context, ledger *client.Ledger, tip *lightclient.Header) string {
+func QueryStall(ctx context.Context, ledger *chain.Ledger, tip *lightclient.Header) string {
 	if !blocktime.IsAhead(tip.CommitTime()) {
 		return DescribeStall(ledger, tip.CommitTime())
 	}
@@ -96,7 +97,7 @@ func QueryStall(ctx context.Context, ledger *client.Ledger, tip *lightclient.Hea
 	})
 }
 
-func waitForStall(ctx context.Context, ledger *client.Ledger, waitForBlock func(context.Context) error) string {
+func waitForStall(ctx context.Context, ledger *chain.Ledger, waitForBlock func(context.Context) error) string {
 	timeout := GetOverdueDuration(ledger)
 	waitCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -107,7 +108,7 @@ func waitForStall(ctx context.Context, ledger *client.Ledger, waitForBlock func(
 }
 
 // DescribeFreeze returns "" unless summary, which may be nil, reports a frozen light client.
-func DescribeFreeze(ledger *client.Ledger, summary *protocol.BlockSummary) string {
+func DescribeFreeze(ledger *chain.Ledger, summary *protocol.BlockSummary) string {
 	if summary == nil || !summary.ClientFrozen {
 		return ""
 	}

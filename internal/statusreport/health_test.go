@@ -8,15 +8,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/genesis/networkfile"
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
 	"github.com/proofrelay/proofrelay/internal/poll"
+	"github.com/proofrelay/proofrelay/internal/sdk/chain"
 )
 
 func TestBlockDatedInTheFutureDoesNotRuleOutAStall(t *testing.T) {
 	urls := []string{"http://127.0.0.1:1"}
-	sdk, err := client.New(networkfile.Build(ledgertest.NewPair(t, ledgertest.Options{}).Genesis, map[string][]string{"kestrel": urls, "osprey": urls}))
+	sdk, err := chain.New(networkfile.Build(ledgertest.NewPair(t, ledgertest.Options{}).Genesis, map[string][]string{"kestrel": urls, "osprey": urls}))
 	require.NoError(t, err)
 	defer sdk.Close()
 	kestrel := sdk.Ledgers()[0]

@@ -3,48 +3,49 @@ package statusreport
 import (
 	"fmt"
 
-	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/sdk/chain"
+	"github.com/proofrelay/proofrelay/internal/sdk/txstatus"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // DescribeStatus says where a transaction is and what it waits for. ledger may be nil in
 // client.StateUnknown.
-func DescribeStatus(ledger *client.Ledger, status *client.Status, conditions Conditions) string {
+func DescribeStatus(ledger *chain.Ledger, status *txstatus.Status, conditions Conditions) string {
 	switch status.State {
-	case client.StatePending:
+	case txstatus.StatePending:
 		return fmt.Sprintf("in a validator's pool, waiting for a block of %s", ledger.ID()) + describeCaveats(status)
-	case client.StateCancelled:
+	case txstatus.StateCancelled:
 		return fmt.Sprintf("a cancel used the payment ID at %s height %d, so no payment with that ID was or will be made",
 			ledger.ID(), status.Included.Height)
-	case client.StateConflict:
+	case txstatus.StateConflict:
 		return fmt.Sprintf("never executed, because %s %s used its payment ID at %s height %d",
 			status.Winner.Kind, status.Winner.ID, ledger.ID(), status.Winner.Included.Height)
-	case client.StateNotIncluded:
+	case txstatus.StateNotIncluded:
 		if !status.PaymentID.IsZero() {
 			return "never executed, and expired or its sequence is used; sign a replacement with the same payment ID, or cancel that ID"
 		}
 		return "never executed, and expired or its sequence is used; signing a replacement is safe"
-	case client.StateExecuted:
+	case txstatus.StateExecuted:
 		return fmt.Sprintf("finalized at %s height %d", ledger.ID(), status.Included.Height)
-	case client.StateSaved:
+	case txstatus.StateSaved:
 		waiting := waitingTransfer{Conditions: conditions, destination: ledger.Counterparty(), status: status}
 		return fmt.Sprintf("finalized at %s height %d; %s", ledger.ID(), status.Included.Height, waiting.describeWait())
-	case client.StateUndetermined:
+	case txstatus.StateUndetermined:
 		if status.Decline != nil {
 			return fmt.Sprintf("finalized at %s height %d; %s; whether it is refunded cannot be determined: %v",
 				ledger.ID(), status.Included.Height, describeDecline(ledger.Counterparty(), status.Decline), status.Cause)
 		}
 		return fmt.Sprintf("finalized at %s height %d; its outcome cannot be determined, and it may have been credited: %v",
 			ledger.ID(), status.Included.Height, status.Cause)
-	case client.StateCredited:
+	case txstatus.StateCredited:
 		if fault := conditions.Source.describeFault(); fault != "" {
 			return "the receiver has the funds; no acknowledgement is known, because " + fault
 		}
 		return fmt.Sprintf("the receiver has %s %s on %s; waiting for a relayer to acknowledge it",
 			status.Packet.Amount, ledger.Route().ConvertDenom(status.Packet.Denom), ledger.Counterparty().ID())
-	case client.StateAcknowledged:
+	case txstatus.StateAcknowledged:
 		return fmt.Sprintf("the credit was proven to %s at %s", ledger.ID(), describeHeight(status.Settled))
-	case client.StateRefunded:
+	case txstatus.StateRefunded:
 		text := fmt.Sprintf("the funds returned to the sender at %s %s", ledger.ID(), describeHeight(status.Settled))
 		if status.Decline != nil {
 			text += "; " + describeDecline(ledger.Counterparty(), status.Decline)
@@ -69,18 +70,18 @@ var declineReasons = map[protocol.DeclineCause]string{
 	protocol.DeclineOutOfOrder: ", because an earlier transfer of its ordered channel was not credited",
 }
 
-func describeDecline(destination *client.Ledger, decline *protocol.Decline) string {
+func describeDecline(destination *chain.Ledger, decline *protocol.Decline) string {
 	return fmt.Sprintf("%s declined it at height %d%s", destination.ID(), decline.Height, declineReasons[decline.Cause])
 }
 
-func describeHeight(milestone client.Milestone) string {
+func describeHeight(milestone txstatus.Milestone) string {
 	if milestone.Height == 0 {
 		return "height unknown (the block is pruned)"
 	}
 	return fmt.Sprint("height ", milestone.Height)
 }
 
-func describeCaveats(status *client.Status) (caveats string) {
+func describeCaveats(status *txstatus.Status) (caveats string) {
 	if status.LastFailure != nil {
 		caveats += fmt.Sprintf("; a validator reports that a block skipped it: %v", status.LastFailure)
 	}

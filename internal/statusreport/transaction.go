@@ -6,7 +6,8 @@ import (
 	"math"
 	"time"
 
-	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/sdk/chain"
+	"github.com/proofrelay/proofrelay/internal/sdk/txstatus"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -14,7 +15,7 @@ import (
 type Transaction struct {
 	ID               protocol.Hash      `json:"id,omitzero"`
 	Ledger           string             `json:"ledger,omitempty"`
-	State            client.State       `json:"state"`
+	State            txstatus.State     `json:"state"`
 	Detail           string             `json:"detail"`
 	PaymentID        protocol.PaymentID `json:"payment_id,omitzero"`
 	ValidUntilHeight uint64             `json:"valid_until_height,omitempty"`
@@ -66,7 +67,7 @@ type Milestone struct {
 }
 
 // NewTransaction accepts a nil ledger for a transaction that neither ledger knows.
-func NewTransaction(ledger *client.Ledger, status *client.Status, conditions Conditions) *Transaction {
+func NewTransaction(ledger *chain.Ledger, status *txstatus.Status, conditions Conditions) *Transaction {
 	result := &Transaction{ID: status.ID, State: status.State, PaymentID: status.PaymentID, Detail: DescribeStatus(ledger, status, conditions)}
 	if ledger != nil {
 		result.Ledger = ledger.ID()
@@ -107,7 +108,7 @@ func NewTransaction(ledger *client.Ledger, status *client.Status, conditions Con
 	return result
 }
 
-func newPayment(source, destination *client.Ledger, status *client.Status) *Payment {
+func newPayment(source, destination *chain.Ledger, status *txstatus.Status) *Payment {
 	packet := &status.Packet
 	return &Payment{
 		Sender:   protocol.FormatAddress(source.ID(), packet.Sender),
@@ -118,14 +119,14 @@ func newPayment(source, destination *client.Ledger, status *client.Status) *Paym
 	}
 }
 
-func newMilestone(ledger *client.Ledger, milestone client.Milestone) *Milestone {
+func newMilestone(ledger *chain.Ledger, milestone txstatus.Milestone) *Milestone {
 	if milestone.Height == 0 {
 		return nil
 	}
 	return &Milestone{Ledger: ledger.ID(), Height: milestone.Height, Time: milestone.Time.UTC()}
 }
 
-func getTimeoutHeight(status *client.Status) uint64 {
+func getTimeoutHeight(status *txstatus.Status) uint64 {
 	if status.Declined && status.DeclinedTimeoutHeight != 0 {
 		return min(status.DeclinedTimeoutHeight, status.Packet.TimeoutHeight)
 	}
@@ -134,7 +135,7 @@ func getTimeoutHeight(status *client.Status) uint64 {
 
 // estimateTimeout returns the zero time if the timeout is irrelevant, passed, unknown or too distant
 // for a time.Duration.
-func estimateTimeout(destination *client.Ledger, status *client.Status) time.Time {
+func estimateTimeout(destination *chain.Ledger, status *txstatus.Status) time.Time {
 	if status.DestinationHeight == 0 && status.Declined && status.Decline != nil {
 		return status.Decline.RefundTime
 	}

@@ -6,7 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/sdk/chain"
+	"github.com/proofrelay/proofrelay/internal/sdk/txquery"
+	"github.com/proofrelay/proofrelay/internal/sdk/txstatus"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -31,12 +33,12 @@ type ChannelScan struct {
 }
 
 // QueryConditions asks ledger and its counterparty why an unsettled transfer waits. It omits what they cannot tell.
-func QueryConditions(ctx context.Context, ledger *client.Ledger, status *client.Status) Conditions {
+func QueryConditions(ctx context.Context, ledger *chain.Ledger, status *txstatus.Status) Conditions {
 	conditions := Conditions{RouteHealth: QueryRouteHealth(ctx, ledger, status)}
 	if !isUndelivered(status) {
 		return conditions
 	}
-	declined, _ := ledger.ListDeclinedPredecessors(ctx, status)
+	declined, _ := txquery.ListDeclinedPredecessors(ctx, ledger, status)
 	if len(declined) == 0 {
 		return conditions
 	}
@@ -57,8 +59,8 @@ func QueryConditions(ctx context.Context, ledger *client.Ledger, status *client.
 // waitingTransfer is what decides the next step of a saved transfer.
 type waitingTransfer struct {
 	Conditions
-	destination *client.Ledger
-	status      *client.Status
+	destination *chain.Ledger
+	status      *txstatus.Status
 }
 
 func (w waitingTransfer) describeWait() string {
@@ -134,7 +136,7 @@ func (w waitingTransfer) isDecidedByEarlierPacket() bool {
 }
 
 // getDecidingStatus returns the status with the packet whose timeout first makes the transfer refundable.
-func (w waitingTransfer) getDecidingStatus() *client.Status {
+func (w waitingTransfer) getDecidingStatus() *txstatus.Status {
 	deciding := *w.status
 	if w.Channel != nil {
 		deciding.Packet = w.Channel.Deciding
@@ -148,7 +150,7 @@ func (w waitingTransfer) getDecidingStatus() *client.Status {
 
 // estimateRefundTime is the only source of a report's refund times. It returns the zero time if none can be predicted.
 func (w waitingTransfer) estimateRefundTime() time.Time {
-	if w.Destination.Stall != "" || w.status.State != client.StateSaved {
+	if w.Destination.Stall != "" || w.status.State != txstatus.StateSaved {
 		return time.Time{}
 	}
 	return estimateTimeout(w.destination, w.getDecidingStatus())

@@ -14,6 +14,7 @@ import (
 
 	"github.com/proofrelay/proofrelay/internal/archive"
 	"github.com/proofrelay/proofrelay/internal/archive/layout"
+	"github.com/proofrelay/proofrelay/internal/sdk/chain"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -50,10 +51,10 @@ func TestValidatorsThatAllLostTheirHistoryRepairItFromOneStaleMirror(t *testing.
 	waitForLog(c.nodes[3], "fetched missing history from archives")
 	for _, node := range c.nodes {
 		require.Eventually(t, func() bool { return node.searchesHeight(1) && node.searchesHeight(paymentHeight) }, waitTimeout, pollInterval)
-		anchor, err := c.ledger.GetArchiveAnchor(t.Context())
+		anchor, err := chain.Unwrap(c.ledger).GetArchiveAnchor(t.Context())
 		require.NoError(t, err)
-		check := archive.Check{Options: c.ledger.BuildArchiveOptions(), Subject: archive.NewHTTPSource(node.getArchiveURL(), http.DefaultClient), Anchor: anchor}
-		check.Options.CheckCommit, check.Heights.Last = c.ledger.CheckArchivedCommit, lastHeight
+		check := archive.Check{Options: chain.Unwrap(c.ledger).BuildArchiveOptions(), Subject: archive.NewHTTPSource(node.getArchiveURL(), http.DefaultClient), Anchor: anchor}
+		check.Options.CheckCommit, check.Heights.Last = chain.Unwrap(c.ledger).CheckArchivedCommit, lastHeight
 		report, err := check.Run(t.Context())
 		require.NoError(t, err)
 		require.Empty(t, report.Faults)

@@ -11,4 +11,4 @@ replacement used the same socket.
 **Fix.** The Go SDK closes a socket whose ping has no answer for 10 s, and also pings after an abandoned query. A browser cannot
 ping, so the TypeScript client closes one that delivers nothing for 10 s after a query.
 
-**Test.** `TestOnlyAnUnansweredPingClosesTheSocket` in `client/internal/transport`, and `sdk/typescript/test/socket.test.ts`.
+**Test.** `TestOnlyAnUnansweredPingClosesTheSocket` in `internal/sdk/transport`, and `sdk/typescript/test/socket.test.ts`.

@@ -99,7 +99,7 @@ var defects = []defect{
 	{name: "reused_sequence", expectedRule: rules.SequenceOrder, path: "internal/ledger/check_transaction.go",
 		mayLeaveWorkPending: true,
 		original:            "case sequence.Number == expected:", replacement: "case sequence.Number <= expected:"},
-	{name: "omitted_deposits", expectedRule: rules.DepositsAreComplete, path: "client/deposits.go",
+	{name: "omitted_deposits", expectedRule: rules.DepositsAreComplete, path: "internal/sdk/accounting/deposits.go",
 		original: "b.filter.isReceiver(payment.Receiver)", replacement: "b.filter.isReceiver(payment.Receiver) && len(payment.Memo) > 0"},
 	{name: "answers_before_catch_up", expectedRule: rules.NoStaleAnswer, path: "internal/validator/lifecycle.go",
 		mayLeaveWorkPending: true,

@@ -31,7 +31,7 @@ var defects = []struct {
 		"3*t.unusedPower[index] > t.totalPower", "t.unusedPower[index] > 0"},
 	{"replayed_attestation", ruleClaim, "internal/trust/payment_tally.go",
 		" && lookup.GetHeight() >= t.required.Height", ""},
-	{"ignored_conflict", ruleClaim, "client/payment_steps.go",
+	{"ignored_conflict", ruleClaim, "internal/sdk/payloop/payment_steps.go",
 		"p.isUsed() && p.content.ConflictsWith(", "false && p.content.ConflictsWith("},
 }
 

@@ -14,11 +14,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/bench/dialer"
 	"github.com/proofrelay/proofrelay/internal/relayer"
 	"github.com/proofrelay/proofrelay/internal/relayer/observer"
 	"github.com/proofrelay/proofrelay/internal/relayer/upstream"
+	"github.com/proofrelay/proofrelay/internal/sdk/chain"
 	"github.com/proofrelay/proofrelay/internal/telemetry"
 )
 
@@ -81,7 +81,7 @@ func Run(ctx context.Context, name string, options relayer.Options) error {
 	}
 	registry := telemetry.NewRegistry()
 	attempts := NewAttemptsCounter(registry)
-	observers := newObservers(networkClient)
+	observers := newObservers(networkClient.Ledgers())
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return options.ServeMetrics(ctx, registry, observers) })
@@ -96,9 +96,9 @@ func Run(ctx context.Context, name string, options relayer.Options) error {
 	return group.Wait()
 }
 
-func newObservers(networkClient *client.Client) [2]*observer.Observer {
+func newObservers(ledgers [2]*chain.Ledger) [2]*observer.Observer {
 	var pools [2]*upstream.Pool
-	for index, ledger := range networkClient.Ledgers() {
+	for index, ledger := range ledgers {
 		pools[index] = upstream.NewPool(ledger, func(*upstream.Endpoint, error) {})
 	}
 	return observer.NewPair(pools)

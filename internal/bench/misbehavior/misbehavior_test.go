@@ -15,10 +15,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/relayer"
 	"github.com/proofrelay/proofrelay/internal/relayer/relayertest"
 	"github.com/proofrelay/proofrelay/internal/relayer/upstream"
+	"github.com/proofrelay/proofrelay/internal/sdk/remote"
 )
 
 const (
@@ -114,7 +114,7 @@ func TestSlowUploadSendsAFractionOfWhatItAnnounces(t *testing.T) {
 	server.StartTLS()
 	defer server.Close()
 	slowActor := &actor{httpTransport: server.Client().Transport.(*http.Transport), countAttempt: func() { attemptCount.Add(1) }}
-	slowActor.uploadSlowly(t.Context(), &upstream.Endpoint{Endpoint: &client.Endpoint{URL: server.URL}})
+	slowActor.uploadSlowly(t.Context(), &upstream.Endpoint{Endpoint: &remote.Endpoint{URL: server.URL}})
 	require.EqualValues(t, slowContentLength, announcedSize.Load())
 	require.Positive(t, receivedSize.Load())
 	require.Less(t, receivedSize.Load(), int64(1024))
@@ -127,7 +127,7 @@ func TestRecordedBatchesAreRefusedAfterPruning(t *testing.T) {
 		options := network.BuildOptions()
 		networkClient, err := options.OpenClient()
 		require.NoError(t, err)
-		recorder := NewRecorder(networkClient)
+		recorder := NewRecorder(networkClient.Ledgers())
 		go recorder.Run(t.Context())
 		network.StartRelayer(relayer.Run)
 		sendBatches(network)

@@ -9,11 +9,11 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/internal/relayer/observer"
 	"github.com/proofrelay/proofrelay/internal/relayer/plan"
 	"github.com/proofrelay/proofrelay/internal/relayer/transport"
+	"github.com/proofrelay/proofrelay/internal/sdk/chain"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -38,9 +38,9 @@ type ReplayReport struct {
 }
 
 // NewRecorder returns a recorder of both directions.
-func NewRecorder(networkClient *client.Client) *Recorder {
+func NewRecorder(ledgers [2]*chain.Ledger) *Recorder {
 	recorder := &Recorder{access: semaphore.NewWeighted(1)}
-	for index, host := range newObservers(networkClient) {
+	for index, host := range newObservers(ledgers) {
 		recorder.archives[index] = &archive{actor: newActor(host, protocol.GeneratePrivateKey().Address(), func() {})}
 	}
 	return recorder

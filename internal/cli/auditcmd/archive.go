@@ -16,6 +16,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/archive/layout"
 	"github.com/proofrelay/proofrelay/internal/cli/console"
 	"github.com/proofrelay/proofrelay/internal/eventlog"
+	"github.com/proofrelay/proofrelay/internal/sdk/chain"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -84,7 +85,7 @@ func openArchive(ctx context.Context, app *console.Application, ledgerID, locati
 	if err != nil {
 		return nil, nil, err
 	}
-	source, err := ledgers[0].OpenArchive(location)
+	source, err := chain.Unwrap(ledgers[0]).OpenArchive(location)
 	if err != nil {
 		return nil, nil, console.NewUsageError("the archive's URL is invalid: %w", err)
 	} else if len(ledgers) == 1 {
@@ -122,14 +123,14 @@ func NewProgressBar(app *console.Application, description string) (update func(d
 }
 
 func verifyArchive(ctx context.Context, app *console.Application, ledger *client.Ledger, source archive.Source, heights eventlog.HeightRange) error {
-	anchor, err := ledger.GetArchiveAnchor(ctx)
+	anchor, err := chain.Unwrap(ledger).GetArchiveAnchor(ctx)
 	if err != nil {
 		return err
 	}
-	check := archive.Check{Options: ledger.BuildArchiveOptions(), Subject: source, Anchor: anchor, Heights: heights}
+	check := archive.Check{Options: chain.Unwrap(ledger).BuildArchiveOptions(), Subject: source, Anchor: anchor, Heights: heights}
 	check.Options.CheckCommit = func(ctx context.Context, header *lightclient.Header) error {
 		// A network file that pins a later set cannot check older votes. The block's hash is verified regardless.
-		if err := ledger.CheckArchivedCommit(ctx, header); errors.Is(err, lightclient.ErrInvalidHeader) {
+		if err := chain.Unwrap(ledger).CheckArchivedCommit(ctx, header); errors.Is(err, lightclient.ErrInvalidHeader) {
 			return err
 		}
 		return nil

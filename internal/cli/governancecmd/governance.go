@@ -17,6 +17,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/cli/ledgerstatus"
 	"github.com/proofrelay/proofrelay/internal/cli/tracking"
 	"github.com/proofrelay/proofrelay/internal/fileio/tomlfile"
+	"github.com/proofrelay/proofrelay/internal/sdk/chain"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -63,7 +64,7 @@ func (s governanceState) matchesOperation(ctx context.Context, ledger *client.Le
 		scheduled := ledgerstatus.ScheduledUpgrade{ScheduledVersion: operation.Version, ScheduledHeight: operation.Height}
 		return s.ProtocolVersion >= operation.Version || s.ScheduledUpgrade == scheduled
 	case protocol.ActionSealHistory:
-		anchor, err := ledger.GetArchiveAnchor(ctx)
+		anchor, err := chain.Unwrap(ledger).GetArchiveAnchor(ctx)
 		return err == nil && anchor.Seal == operation.Seal
 	case protocol.ActionUpdateLimits:
 		return s.Parameters.Limits == operation.Limits

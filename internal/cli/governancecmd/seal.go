@@ -12,6 +12,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/cli/console"
 	"github.com/proofrelay/proofrelay/internal/cli/ledgerstatus"
 	"github.com/proofrelay/proofrelay/internal/eventlog"
+	"github.com/proofrelay/proofrelay/internal/sdk/chain"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -23,7 +24,7 @@ func newSealCommand(app *console.Application) *cobra.Command {
 				return protocol.Rejectf(protocol.CodeUpgradePending, "action", protocol.ActionSealHistory, "needs protocol version 4; %s",
 					ledgerstatus.FormatUpgradeStep(ledger.ID()))
 			}
-			source, err := ledger.OpenArchive(location)
+			source, err := chain.Unwrap(ledger).OpenArchive(location)
 			if err != nil {
 				return console.NewUsageError("--archive is invalid: %w", err)
 			}
@@ -38,7 +39,7 @@ func newSealCommand(app *console.Application) *cobra.Command {
 
 // computeSeal verifies every block before the accumulator that source lists, and returns their seal.
 func computeSeal(ctx context.Context, app *console.Application, ledger *client.Ledger, source archive.Source) (seal protocol.HistorySeal, err error) {
-	anchor, err := ledger.GetArchiveAnchor(ctx)
+	anchor, err := chain.Unwrap(ledger).GetArchiveAnchor(ctx)
 	if err != nil {
 		return seal, err
 	}
@@ -50,7 +51,7 @@ func computeSeal(ctx context.Context, app *console.Application, ledger *client.L
 	if len(sealed) == 0 || anchor.Accumulator.LeafCount == 0 {
 		return seal, protocol.Rejectf(protocol.CodeInvalidField, "archive", source.String(), "has no block of %s before the block accumulator", ledger.ID())
 	}
-	options := ledger.BuildArchiveOptions()
+	options := chain.Unwrap(ledger).BuildArchiveOptions()
 	options.Sources, options.ProofSources = []archive.Source{source}, append([]archive.Source{source}, options.Sources...)
 	reader := archive.NewReader(options)
 	var builder archive.SealBuilder

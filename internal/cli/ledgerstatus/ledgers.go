@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/proofrelay/proofrelay/internal/cli/console"
+	"github.com/proofrelay/proofrelay/internal/sdk/chain"
 	"github.com/proofrelay/proofrelay/internal/statusreport"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -80,7 +81,7 @@ func QueryLedgers(ctx context.Context, app *console.Application, ledgerID string
 		failures = errors.Join(failures, CheckNotFrozen(ledger, summary))
 		results = append(results, Report{
 			Ledger: ledger.ID(), Height: header.Height(), Time: header.CommitTime().UTC(),
-			Stall:            statusreport.QueryStall(ctx, ledger, header),
+			Stall:            statusreport.QueryStall(ctx, chain.Unwrap(ledger), header),
 			ProtocolVersion:  version.Active,
 			ScheduledUpgrade: version.Scheduled,
 			UpgradeDue:       version.isUpgradeDue,

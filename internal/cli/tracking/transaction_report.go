@@ -11,6 +11,7 @@ import (
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/cli/console"
 	"github.com/proofrelay/proofrelay/internal/cli/denomtable"
+	"github.com/proofrelay/proofrelay/internal/sdk/chain"
 	"github.com/proofrelay/proofrelay/internal/statusreport"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -28,7 +29,7 @@ type TransactionReport struct {
 
 // NewTransactionReport returns the report of status, without any further query.
 func NewTransactionReport(ledger *client.Ledger, status *client.Status) *TransactionReport {
-	return &TransactionReport{Transaction: statusreport.NewTransaction(ledger, status, statusreport.Conditions{})}
+	return &TransactionReport{Transaction: statusreport.NewTransaction(chain.Unwrap(ledger), status, statusreport.Conditions{})}
 }
 
 // QueryTransactionReport also asks the ledgers why an unsettled transfer waits.
@@ -39,8 +40,8 @@ func QueryTransactionReport(ctx context.Context, ledger *client.Ledger, status *
 		}
 		return nil
 	})
-	conditions := statusreport.QueryConditions(ctx, ledger, status)
-	return &TransactionReport{Transaction: statusreport.NewTransaction(ledger, status, conditions)}
+	conditions := statusreport.QueryConditions(ctx, chain.Unwrap(ledger), status)
+	return &TransactionReport{Transaction: statusreport.NewTransaction(chain.Unwrap(ledger), status, conditions)}
 }
 
 // SetReference adds reference and its last valid height to the report.

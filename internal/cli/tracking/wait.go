@@ -12,6 +12,7 @@ import (
 
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/cli/console"
+	"github.com/proofrelay/proofrelay/internal/sdk/chain"
 	"github.com/proofrelay/proofrelay/internal/statusreport"
 )
 
@@ -88,7 +89,7 @@ func NewWaitOptions(printer *console.Printer, ledger *client.Ledger, until clien
 		}
 		wasPending = isPending
 		printer.PrintProgress("%6.1fs  %-12s  %s",
-			time.Since(start).Seconds(), status.State, statusreport.DescribeStatus(ledger, status, statusreport.Conditions{}))
+			time.Since(start).Seconds(), status.State, statusreport.DescribeStatus(chain.Unwrap(ledger), status, statusreport.Conditions{}))
 	}}
 }
 

@@ -22,6 +22,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/custody/payoutstore"
 	"github.com/proofrelay/proofrelay/internal/custody/withdrawals"
 	"github.com/proofrelay/proofrelay/internal/migrate"
+	"github.com/proofrelay/proofrelay/internal/sdk/chain"
 	"github.com/proofrelay/proofrelay/payout/store"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -71,7 +72,7 @@ func ImportOnce(ctx context.Context, db *database.DB, source string, ledger *cli
 	if err != nil {
 		return false, err
 	}
-	if err := exchange.CheckOwner(ctx, ledger, hotKey); err != nil {
+	if err := exchange.CheckOwner(ctx, chain.Unwrap(ledger), hotKey); err != nil {
 		return false, fmt.Errorf("check that it belongs to the network, the ledger and key_file: %w", err)
 	}
 	if err := payoutstore.New(db, withdrawals.BuildStoreName(ledger.ID(), withdrawals.ProgramExchange)).Update(exchange.CopyPayments); err != nil {

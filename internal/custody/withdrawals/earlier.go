@@ -10,6 +10,7 @@ import (
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/custody/payoutstore"
 	"github.com/proofrelay/proofrelay/internal/migrate"
+	"github.com/proofrelay/proofrelay/internal/sdk/chain"
 	"github.com/proofrelay/proofrelay/payout"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -37,6 +38,7 @@ func BuildStoreName(ledgerID, program string) string { return ledgerID + "/" + p
 
 // earlierSearch finds the payments without a payment ID on one ledger.
 type earlierSearch struct {
+	ledger     *client.Ledger
 	mutex      sync.Mutex
 	search     migrate.Search
 	hasProgram bool
@@ -58,8 +60,8 @@ func newEarlierSearch(options Options, ledger *client.Ledger, sender protocol.Pu
 	if options.IsNewKey || config.Program == ProgramNone {
 		return nil, nil
 	}
-	return &earlierSearch{hasProgram: config.Program != "", search: migrate.Search{
-		Ledger: ledger, Sender: sender, Store: payoutstore.New(options.DB, BuildStoreName(ledger.ID(), config.Program)), FirstHeight: config.FirstHeights[ledger.ID()],
+	return &earlierSearch{ledger: ledger, hasProgram: config.Program != "", search: migrate.Search{
+		Ledger: chain.Unwrap(ledger), Sender: sender, Store: payoutstore.New(options.DB, BuildStoreName(ledger.ID(), config.Program)), FirstHeight: config.FirstHeights[ledger.ID()],
 		IsMemoID: config.Program == ProgramExchange,
 		OnHistory: func(height, lastHeight uint64) {
 			options.Logger.Info("reading the payments of earlier releases", "ledger", ledger.ID(), "height", height, "last_height", lastHeight)
@@ -69,7 +71,7 @@ func newEarlierSearch(options Options, ledger *client.Ledger, sender protocol.Pu
 
 // prepareSearch gives the search the spellings of IDs that its program used.
 func (e *earlierSearch) prepareSearch(ctx context.Context) error {
-	firstHeight, err := payout.QueryFirstPaymentIDHeight(ctx, e.search.Ledger)
+	firstHeight, err := payout.QueryFirstPaymentIDHeight(ctx, e.ledger)
 	if err != nil {
 		return err
 	}
@@ -122,7 +124,7 @@ func (e *earlierSearch) addUses(ctx context.Context, withdrawals []*Withdrawal, 
 			positions[w.ID], distinct = len(distinct), append(distinct, w)
 		}
 	}
-	ledger := e.search.Ledger
+	ledger := e.ledger
 	results, err := e.findPayments(ctx, distinct)
 	for index, w := range withdrawals {
 		result := migrate.Finding{Err: err}

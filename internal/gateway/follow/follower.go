@@ -24,13 +24,13 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/archive"
 	"github.com/proofrelay/proofrelay/internal/archive/archivestore"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/gateway/index"
 	"github.com/proofrelay/proofrelay/internal/gateway/upstream"
+	"github.com/proofrelay/proofrelay/internal/sdk/remote"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -79,7 +79,7 @@ type Tip struct {
 // Follower is safe for concurrent use.
 type Follower struct {
 	Options
-	pool       *endpoints.Pool[*client.Endpoint]
+	pool       *endpoints.Pool[*remote.Endpoint]
 	reports    *reportTable
 	halt       haltDetector
 	metrics    metrics
@@ -111,7 +111,7 @@ func New(options Options) *Follower {
 	all := options.Source.Endpoints()
 	f := &Follower{
 		Options:       options,
-		pool:          endpoints.NewPool(all, endpoints.Options[*client.Endpoint]{StableOrder: true}),
+		pool:          endpoints.NewPool(all, endpoints.Options[*remote.Endpoint]{StableOrder: true}),
 		reports:       newReportTable(len(all)),
 		initialHeight: options.Index.GetLatestRange().Last,
 		logLimiter:    rate.Sometimes{Interval: 10 * time.Second},
@@ -163,7 +163,7 @@ func (f *Follower) Run(ctx context.Context) error {
 
 // advanceHead downloads blocks toward announcedHeight, which only endpoint vouches for. After a failed download, the
 // pollers start another.
-func (f *Follower) advanceHead(ctx context.Context, group *errgroup.Group, endpoint *client.Endpoint, announcedHeight uint64) {
+func (f *Follower) advanceHead(ctx context.Context, group *errgroup.Group, endpoint *remote.Endpoint, announcedHeight uint64) {
 	head := f.GetHead()
 	if announcedHeight <= head.Height {
 		return

@@ -6,8 +6,8 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/bootclock"
+	"github.com/proofrelay/proofrelay/internal/sdk/remote"
 )
 
 // refusalLifetime covers a round of the pollers through all endpoints.
@@ -21,18 +21,18 @@ const refusalLifetime = 4 * time.Second
 // Validators count equally here, whatever their power, because the result only selects whom a wallet asks.
 type haltDetector struct {
 	mutex        sync.Mutex
-	refusalTimes map[*client.Endpoint]bootclock.Time
+	refusalTimes map[*remote.Endpoint]bootclock.Time
 }
 
 // recordFailure notes err, the result of a poll of endpoint.
-func (d *haltDetector) recordFailure(endpoint *client.Endpoint, err error) {
+func (d *haltDetector) recordFailure(endpoint *remote.Endpoint, err error) {
 	if endpoint.IsGateway() || !connect.IsWireError(err) || connect.CodeOf(err) != connect.CodeUnavailable {
 		return
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.refusalTimes == nil {
-		d.refusalTimes = make(map[*client.Endpoint]bootclock.Time)
+		d.refusalTimes = make(map[*remote.Endpoint]bootclock.Time)
 	}
 	d.refusalTimes[endpoint] = bootclock.Now()
 }

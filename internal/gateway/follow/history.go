@@ -8,12 +8,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/archive"
 	"github.com/proofrelay/proofrelay/internal/archive/layout"
 	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/gateway/upstream"
 	"github.com/proofrelay/proofrelay/internal/poll"
+	"github.com/proofrelay/proofrelay/internal/sdk/sdkerr"
 )
 
 // Every height below the tip that the index lacks is pending, whatever the cause: a new or restored directory, an
@@ -249,7 +249,7 @@ func (f *Follower) copyOldBlocks(
 		if err != nil {
 			return nil, err
 		}
-		if errors.Is(downloadErr, client.ErrHistoryPruned) && archives.HasEveryUpstream {
+		if errors.Is(downloadErr, sdkerr.ErrHistoryPruned) && archives.HasEveryUpstream {
 			oldGaps = oldGaps.Merge(archives.Claimed.Merge(archives.Converting).Complement(rest))
 		}
 	}

@@ -9,9 +9,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/bootclock"
 	"github.com/proofrelay/proofrelay/internal/poll"
+	"github.com/proofrelay/proofrelay/internal/sdk/remote"
 )
 
 const (
@@ -62,7 +62,7 @@ func (f *Follower) runPoller(ctx context.Context, group *errgroup.Group) {
 }
 
 // pollEndpoint returns the endpoint's latest height once that is above the tip, or after pollDuration.
-func (f *Follower) pollEndpoint(ctx context.Context, endpoint *client.Endpoint) (uint64, error) {
+func (f *Follower) pollEndpoint(ctx context.Context, endpoint *remote.Endpoint) (uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	query := &proofrelayv1.WaitForBlockRequest{AfterHeight: f.GetHead().Height, WaitMs: uint32(pollDuration.Milliseconds())}
@@ -87,7 +87,7 @@ func (f *Follower) startDownload(
 	ctx context.Context,
 	group *errgroup.Group,
 	slot chan struct{},
-	endpoint *client.Endpoint,
+	endpoint *remote.Endpoint,
 	height uint64,
 ) {
 	select {

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/blocktime"
 	"github.com/proofrelay/proofrelay/internal/bootclock"
+	"github.com/proofrelay/proofrelay/internal/sdk/remote"
 )
 
 const (
@@ -50,7 +50,7 @@ type reportTable struct {
 	// quorumCount endpoints must confirm a tip.
 	quorumCount int
 	mutex       sync.Mutex
-	reports     map[*client.Endpoint]endpointReport
+	reports     map[*remote.Endpoint]endpointReport
 	tipHeight   uint64
 	// combined is read by every waiting wallet every second, and so needs no lock.
 	combined atomic.Pointer[endpointReport]
@@ -59,12 +59,12 @@ type reportTable struct {
 }
 
 func newReportTable(endpointCount int) *reportTable {
-	table := &reportTable{quorumCount: min(2, endpointCount), reports: map[*client.Endpoint]endpointReport{}}
+	table := &reportTable{quorumCount: min(2, endpointCount), reports: map[*remote.Endpoint]endpointReport{}}
 	table.combined.Store(new(endpointReport))
 	return table
 }
 
-func (t *reportTable) addReport(endpoint *client.Endpoint, answer *proofrelayv1.WaitForBlockResponse, now bootclock.Time) {
+func (t *reportTable) addReport(endpoint *remote.Endpoint, answer *proofrelayv1.WaitForBlockResponse, now bootclock.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	added := t.reports[endpoint]

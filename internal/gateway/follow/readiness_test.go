@@ -8,16 +8,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/bootclock"
 	"github.com/proofrelay/proofrelay/internal/gateway/upstream"
 	"github.com/proofrelay/proofrelay/internal/genesis/networkfile"
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
+	"github.com/proofrelay/proofrelay/internal/sdk/chain"
+	"github.com/proofrelay/proofrelay/internal/sdk/remote"
 )
 
 func TestOneEndpointNeitherConfirmsATipNorSetsTheRecoveryHeight(t *testing.T) {
 	table := newReportTable(4)
-	var all [3]client.Endpoint
+	var all [3]remote.Endpoint
 	now := bootclock.Now()
 	addReport := func(endpointIndex int, height, recoveryHeight uint64) *endpointReport {
 		answer := &proofrelayv1.WaitForBlockResponse{
@@ -55,7 +56,7 @@ func TestReachingAnAnnouncedHeightConfirmsTheTip(t *testing.T) {
 
 func TestTipDatedInTheFutureAgesFromItsArrival(t *testing.T) {
 	urls := []string{"http://127.0.0.1:1"}
-	sdk, err := client.New(networkfile.Build(ledgertest.NewPair(t, ledgertest.Options{}).Genesis, map[string][]string{"kestrel": urls, "osprey": urls}))
+	sdk, err := chain.New(networkfile.Build(ledgertest.NewPair(t, ledgertest.Options{}).Genesis, map[string][]string{"kestrel": urls, "osprey": urls}))
 	require.NoError(t, err)
 	defer sdk.Close()
 	f := &Follower{Options: Options{Source: &upstream.Source{Ledger: sdk.Ledgers()[0]}}, reports: newReportTable(1)}

@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/archive"
 	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/gateway/upstream"
+	"github.com/proofrelay/proofrelay/internal/sdk/sdkerr"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -63,7 +63,7 @@ func (f *Follower) downloadSentBatch(
 		return sent, errArchives
 	}
 	blocks, err := f.Source.DownloadBlocks(ctx, batch.SourceHeight, 1)
-	if errors.Is(err, client.ErrHistoryPruned) || errors.Is(err, lightclient.ErrUntrustedValidators) {
+	if errors.Is(err, sdkerr.ErrHistoryPruned) || errors.Is(err, lightclient.ErrUntrustedValidators) {
 		return nil, errArchives
 	}
 	if err != nil {

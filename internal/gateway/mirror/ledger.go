@@ -12,7 +12,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/archive"
 	"github.com/proofrelay/proofrelay/internal/archive/archivestore"
 	"github.com/proofrelay/proofrelay/internal/batchverify"
@@ -21,13 +20,14 @@ import (
 	"github.com/proofrelay/proofrelay/internal/gateway/submit"
 	"github.com/proofrelay/proofrelay/internal/gateway/upstream"
 	"github.com/proofrelay/proofrelay/internal/gateway/watch"
+	"github.com/proofrelay/proofrelay/internal/sdk/chain"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // Options configures a Pair.
 type Options struct {
 	// Upstream reaches the validators or other gateways.
-	Upstream *client.Client
+	Upstream *chain.Client
 	// Indexes is in the order of Upstream.Ledgers.
 	Indexes [2]*index.Index
 	// Archives and ImportHistory are in the same order. See follow.Options.

@@ -22,12 +22,13 @@ import (
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/apiserver/apicodec"
 	"github.com/proofrelay/proofrelay/internal/bootclock"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/internal/endpoints/baseurl"
 	"github.com/proofrelay/proofrelay/internal/poll"
+	"github.com/proofrelay/proofrelay/internal/sdk/netconfig"
+	"github.com/proofrelay/proofrelay/internal/sdk/remote"
 	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -81,7 +82,7 @@ type Operator struct {
 }
 
 // New returns the Operator of key, which network must list. It needs Run.
-func New(network *client.Network, key protocol.PrivateKey) (*Operator, error) {
+func New(network *netconfig.Network, key protocol.PrivateKey) (*Operator, error) {
 	operatorIndexes, err := network.MapOperatorKeys()
 	if err != nil {
 		return nil, err
@@ -107,7 +108,7 @@ func New(network *client.Network, key protocol.PrivateKey) (*Operator, error) {
 		challenges:      challengeQueue{opened: make(chan struct{}, 1)},
 	}
 	o.tipConfirmations.Store(new([]*trust.Confirmation))
-	if o.httpClient, err = client.NewHTTPClient(network); err != nil {
+	if o.httpClient, err = remote.NewHTTPClient(network); err != nil {
 		return nil, err
 	}
 	o.peers = endpoints.NewPool(o.listPeers(network), endpoints.Options[*peer]{
@@ -117,7 +118,7 @@ func New(network *client.Network, key protocol.PrivateKey) (*Operator, error) {
 	return o, nil
 }
 
-func (o *Operator) listPeers(network *client.Network) (peers []*peer) {
+func (o *Operator) listPeers(network *netconfig.Network) (peers []*peer) {
 	operators := network.ListGatewayOperators()
 	for _, index := range slices.Sorted(maps.Values(o.operatorIndexes)) {
 		if index == o.operatorIndexes[o.key.PublicKey()] {

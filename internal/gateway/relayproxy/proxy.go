@@ -27,12 +27,12 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
 	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi"
 	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi/senders"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/internal/relayer/upstream"
+	"github.com/proofrelay/proofrelay/internal/sdk/chain"
 )
 
 const (
@@ -52,7 +52,7 @@ const (
 type Options struct {
 	// Ledger's endpoints are the gateway's upstreams. The gateway must follow both ledgers through its
 	// client, from which the proxy learns the validator sets.
-	Ledger *client.Ledger
+	Ledger *chain.Ledger
 	// LedgerService and CounterpartyService are the gateway's own, of Ledger and of the other ledger.
 	LedgerService, CounterpartyService proofrelayv1connect.LedgerServiceHandler
 	// GetHeight returns the gateway's latest verified height.

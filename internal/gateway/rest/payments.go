@@ -7,9 +7,9 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/gateway/mirror"
 	"github.com/proofrelay/proofrelay/internal/gateway/submit"
+	"github.com/proofrelay/proofrelay/internal/sdk/txstatus"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -55,7 +55,7 @@ func readPaymentID(parameters *queryReader) (protocol.PaymentID, error) {
 	case err != nil:
 		return protocol.PaymentID{}, err
 	case identifier != nil:
-		return client.DerivePaymentID(*identifier)
+		return txstatus.DerivePaymentID(*identifier)
 	default:
 		return protocol.ParsePaymentID("payment_id", *hexadecimal)
 	}
@@ -98,7 +98,7 @@ func (a *API) findWinner(ctx context.Context, ledger *mirror.Ledger, id protocol
 		return nil, err
 	}
 	if body.ID != id && body.Included != nil && protocol.GetPaymentContent(loser.Operation).ConflictsWith(body.content) {
-		body = &transactionBody{ID: id, LedgerID: ledger.ID(), State: string(client.StateConflict), PaymentID: loser.PaymentID, Winner: body}
+		body = &transactionBody{ID: id, LedgerID: ledger.ID(), State: string(txstatus.StateConflict), PaymentID: loser.PaymentID, Winner: body}
 	}
 	return &winner{use: use, body: body}, nil
 }

@@ -5,16 +5,17 @@ import (
 	"net/http"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/gateway/mirror"
 	"github.com/proofrelay/proofrelay/internal/gateway/service"
+	"github.com/proofrelay/proofrelay/internal/sdk/txquery"
+	"github.com/proofrelay/proofrelay/internal/sdk/txstatus"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // transactionQuery is a transaction with its ledger and the heights that can execute it. Those come from the signed
 // bytes of a reference. With an ID alone, they are only the caller's word.
 type transactionQuery struct {
-	reference        client.Reference
+	reference        txstatus.Reference
 	ledgerID         string
 	firstValidHeight uint64
 	validUntilHeight uint64
@@ -29,7 +30,7 @@ type transactionQuery struct {
 
 // readTransactionQuery finishes reading parameters.
 func (a *API) readTransactionQuery(request *http.Request, parameters *queryReader) (query transactionQuery, err error) {
-	if query.reference, err = client.ParseReference(request.PathValue("id")); err != nil {
+	if query.reference, err = txstatus.ParseReference(request.PathValue("id")); err != nil {
 		return query, err
 	}
 	query.ledgerID = parameters.readText("ledger_id")
@@ -43,7 +44,7 @@ func (a *API) readTransactionQuery(request *http.Request, parameters *queryReade
 }
 
 // FindReference returns what GET /v1/transactions/REFERENCE reports.
-func (a *API) FindReference(ctx context.Context, reference client.Reference) (service.Update, error) {
+func (a *API) FindReference(ctx context.Context, reference txstatus.Reference) (service.Update, error) {
 	query := transactionQuery{reference: reference}
 	if err := a.resolveWindow(ctx, &query); err != nil {
 		return service.Update{}, err
@@ -70,7 +71,7 @@ func (a *API) resolveWindow(ctx context.Context, query *transactionQuery) error 
 	if err != nil {
 		return err
 	}
-	transaction, err := ledger.Source.DecodeReference(query.reference)
+	transaction, err := txquery.DecodeReference(ledger.Source.Ledger, query.reference)
 	if err != nil {
 		return err
 	}

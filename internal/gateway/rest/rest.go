@@ -3,7 +3,7 @@ package rest
 
 import (
 	"cmp"
-	_ "embed" // for openAPIDescription
+	_ "embed"
 	"encoding/json"
 	"errors"
 	"math"
@@ -12,10 +12,10 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/apiserver"
 	"github.com/proofrelay/proofrelay/internal/gateway/mirror"
 	"github.com/proofrelay/proofrelay/internal/gateway/service"
+	"github.com/proofrelay/proofrelay/internal/sdk/remote"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -101,7 +101,7 @@ func (a *API) describeError(request *http.Request, err error) (errorBody, int) {
 
 func (a *API) writeError(writer http.ResponseWriter, request *http.Request, err error) {
 	body, status := a.describeError(request, err)
-	if delay, isRetryable := client.GetRetryDelay(err); isRetryable {
+	if delay, isRetryable := remote.GetRetryDelay(err); isRetryable {
 		status = http.StatusTooManyRequests
 		writer.Header().Set("Retry-After", strconv.Itoa(int(math.Ceil(delay.Seconds()))))
 	}

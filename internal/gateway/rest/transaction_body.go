@@ -5,10 +5,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/gateway/index"
 	"github.com/proofrelay/proofrelay/internal/gateway/mirror"
 	"github.com/proofrelay/proofrelay/internal/gateway/service"
+	"github.com/proofrelay/proofrelay/internal/sdk/txstatus"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -108,7 +108,7 @@ func (b *transactionBody) setDetails(ledger *mirror.Ledger, details *index.Detai
 	b.content = protocol.NewPaymentContent(details.Kind, details.Packet.ChannelID, &details.Packet.Payment)
 	switch details.Kind {
 	case protocol.OperationCancelPayment:
-		b.State = string(client.StateCancelled)
+		b.State = string(txstatus.StateCancelled)
 	case protocol.OperationSend:
 		b.Payment = convertPayment(details, ledger, ledger)
 	case protocol.OperationTransfer:

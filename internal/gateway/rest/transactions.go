@@ -13,11 +13,11 @@ import (
 	"connectrpc.com/connect"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
 	"github.com/proofrelay/proofrelay/internal/apiserver/caller"
 	"github.com/proofrelay/proofrelay/internal/gateway/mirror"
 	"github.com/proofrelay/proofrelay/internal/gateway/service"
+	"github.com/proofrelay/proofrelay/internal/sdk/txstatus"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -172,7 +172,7 @@ func (a *API) followWinner(ctx context.Context, events *eventWriter, query *tran
 	case found.body.Winner != nil:
 		return cmp.Or(events.writeEvent("state", found.body), errStreamComplete)
 	default:
-		*query = transactionQuery{reference: client.Reference{ID: found.body.ID}, ledgerID: query.ledgerID, winningUse: found.use}
+		*query = transactionQuery{reference: txstatus.Reference{ID: found.body.ID}, ledgerID: query.ledgerID, winningUse: found.use}
 		return errQueryChanged
 	}
 }

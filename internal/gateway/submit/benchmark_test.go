@@ -11,8 +11,8 @@ import (
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/batchverify"
+	"github.com/proofrelay/proofrelay/internal/sdk/remote"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -41,7 +41,7 @@ func BenchmarkSubmit(b *testing.B) {
 				Identity: testIdentity,
 				// The interval is so short that no flush delay exceeds minFlushDelay by much.
 				Schedule:  protocol.Schedule{GenesisTime: time.Now(), BlockInterval: 2 * flushLead},
-				Endpoints: []*client.Endpoint{{Service: acceptingValidator{}}},
+				Endpoints: []*remote.Endpoint{{Service: acceptingValidator{}}},
 				Chain:     new(fakeNetwork),
 				Verifier:  batchverify.New(),
 			})

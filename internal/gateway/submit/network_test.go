@@ -15,9 +15,9 @@ import (
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/batchverify"
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
+	"github.com/proofrelay/proofrelay/internal/sdk/remote"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -73,9 +73,9 @@ func runWithNetwork(t *testing.T, behaviors []behavior, test func(t *testing.T, 
 func runBeforeGenesis(t *testing.T, genesisDelay time.Duration, behaviors []behavior, test func(t *testing.T, n *fakeNetwork)) {
 	synctest.Test(t, func(t *testing.T) {
 		n := &fakeNetwork{t: t, refusals: map[protocol.Address]protocol.Code{}}
-		all := make([]*client.Endpoint, 7)
+		all := make([]*remote.Endpoint, 7)
 		for index := range all {
-			all[index] = &client.Endpoint{Service: &fakeValidator{network: n}}
+			all[index] = &remote.Endpoint{Service: &fakeValidator{network: n}}
 		}
 		schedule := protocol.Schedule{GenesisTime: time.Now().Add(genesisDelay), BlockInterval: 12 * time.Second}
 		n.Submitter = New(

@@ -10,8 +10,8 @@ import (
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
+	"github.com/proofrelay/proofrelay/internal/sdk/remote"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -204,7 +204,7 @@ func TestFailuresBlockOnlyTheHeavyRequestsOfTheirAddress(t *testing.T) {
 				for range 4 {
 					err = n.Submit(abuserAddress, slices.Repeat([][]byte{failing}, 3000)).Wait(t.Context())
 				}
-				delay, isRefused := client.GetRetryDelay(err)
+				delay, isRefused := remote.GetRetryDelay(err)
 				require.True(t, isRefused)
 				require.Equal(t, oneAccepted, n.submitForCodes(abuserAddress, signSend(1)))
 				require.Equal(t, oneAccepted, slices.Compact(n.submitForCodes(walletAddress, signSends(1, 30)...)))
@@ -274,7 +274,7 @@ func TestForgeriesInLightRequestsLimitTheirAddressToSingleTransactions(t *testin
 		for _, submission := range submissions {
 			<-submission.Done
 		}
-		_, isRefused := client.GetRetryDelay(n.Submit(abuserAddress, forged).Wait(t.Context()))
+		_, isRefused := remote.GetRetryDelay(n.Submit(abuserAddress, forged).Wait(t.Context()))
 		require.True(t, isRefused)
 		require.Equal(t, oneAccepted, n.submitForCodes(abuserAddress, signSend(1)))
 	})

@@ -10,8 +10,8 @@ import (
 	"connectrpc.com/connect"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
+	"github.com/proofrelay/proofrelay/internal/sdk/remote"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -118,8 +118,8 @@ func (p *BalancePage) CountBytes() (byteCount int) {
 
 func (s *Source) newBalancesRequest(
 	query *proofrelayv1.GetBalanceProofsRequest, minHeight uint64,
-) endpoints.SendFunc[*client.Endpoint, *BalancePage] {
-	return func(ctx context.Context, endpoint *client.Endpoint) (*BalancePage, error) {
+) endpoints.SendFunc[*remote.Endpoint, *BalancePage] {
+	return func(ctx context.Context, endpoint *remote.Endpoint) (*BalancePage, error) {
 		// Anyone can enlarge proofs by payments, so only the validators' own size limit applies.
 		answer, err := unwrapResponse(endpoint.BlockService.GetBalanceProofs(ctx, connect.NewRequest(query)))
 		if err != nil {

@@ -10,8 +10,8 @@ import (
 	"connectrpc.com/connect"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
+	"github.com/proofrelay/proofrelay/internal/sdk/remote"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -32,7 +32,7 @@ func (s *Source) FindCurrentExecutionHeight(ctx context.Context, id protocol.Has
 // queryExecutionHeight shares its answer only with calls that have the same keySuffix.
 func (s *Source) queryExecutionHeight(ctx context.Context, id protocol.Hash, keySuffix string) (uint64, error) {
 	query := &proofrelayv1.GetTransactionRequest{Id: id.String()}
-	send := func(ctx context.Context, endpoint *client.Endpoint) (nonInclusionAnswer, error) {
+	send := func(ctx context.Context, endpoint *remote.Endpoint) (nonInclusionAnswer, error) {
 		return s.requestAttestations(ctx, endpoint, query)
 	}
 	key := buildQueryKey("GetTransaction", query, s.GetTipHeight())
@@ -43,13 +43,13 @@ func (s *Source) queryExecutionHeight(ctx context.Context, id protocol.Hash, key
 		defer cancel()
 		// candidates holds the endpoints that have reported an execution, or still may.
 		candidates := slices.Clone(s.Endpoints())
-		endpointsByHeight := make(map[uint64][]*client.Endpoint)
+		endpointsByHeight := make(map[uint64][]*remote.Endpoint)
 		for response := range endpoints.AskAll(ctx, s.Endpoints(), send) {
 			if response.Err != nil {
 				continue
 			}
 			if height = response.Value.executedHeight; height == 0 {
-				candidates = slices.DeleteFunc(candidates, func(endpoint *client.Endpoint) bool { return endpoint == response.Endpoint })
+				candidates = slices.DeleteFunc(candidates, func(endpoint *remote.Endpoint) bool { return endpoint == response.Endpoint })
 			} else if endpointsByHeight[height] = append(endpointsByHeight[height], response.Endpoint); s.IsQuorum(endpointsByHeight[height]) {
 				return height, 0, nil
 			}

@@ -3,8 +3,9 @@ package upstream
 import (
 	"context"
 
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/gateway/index"
+	"github.com/proofrelay/proofrelay/internal/sdk/chain"
+	"github.com/proofrelay/proofrelay/internal/sdk/remote"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -13,11 +14,11 @@ import (
 type FreshBlock struct {
 	// VerifiedBlock is replaced by each DownloadBodies.
 	*index.VerifiedBlock
-	Encoded *client.EncodedBlock
+	Encoded *chain.EncodedBlock
 }
 
 // DownloadFreshBlocks returns 1 to maxBlocks verified blocks from firstHeight on. It asks preferred first.
-func (s *Source) DownloadFreshBlocks(ctx context.Context, preferred *client.Endpoint, firstHeight uint64, maxBlocks int) ([]*FreshBlock, error) {
+func (s *Source) DownloadFreshBlocks(ctx context.Context, preferred *remote.Endpoint, firstHeight uint64, maxBlocks int) ([]*FreshBlock, error) {
 	page, err := s.GetOutlinedBlocks(ctx, preferred, firstHeight, maxBlocks)
 	if err != nil {
 		return nil, err

@@ -4,14 +4,14 @@ import (
 	"strings"
 
 	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/apiserver/apicodec"
+	"github.com/proofrelay/proofrelay/internal/sdk/remote"
 	"github.com/proofrelay/proofrelay/lightclient"
 )
 
 const maxGatewayResponseBytes = 2 * lightclient.MaxTransferProofSize
 
-func (s *Source) newGatewayClient(endpoint *client.Endpoint) proofrelayv1connect.GatewayServiceClient {
+func (s *Source) newGatewayClient(endpoint *remote.Endpoint) proofrelayv1connect.GatewayServiceClient {
 	baseURL := strings.TrimSuffix(endpoint.URL, s.ID())
 	return proofrelayv1connect.NewGatewayServiceClient(
 		apicodec.LimitErrors(endpoint.HTTPClient),

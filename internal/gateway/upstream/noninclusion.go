@@ -9,8 +9,8 @@ import (
 	"connectrpc.com/connect"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
+	"github.com/proofrelay/proofrelay/internal/sdk/remote"
 	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -56,7 +56,7 @@ func (s *Source) CollectNonInclusion(
 		ValidUntilHeight: reference.ValidUntilHeight,
 	}
 	timing := endpoints.Timing{InitialCount: endpoints.CountOverOneThird(len(s.Endpoints()))}
-	send := func(ctx context.Context, endpoint *client.Endpoint) (nonInclusionAnswer, error) {
+	send := func(ctx context.Context, endpoint *remote.Endpoint) (nonInclusionAnswer, error) {
 		return s.requestAttestations(ctx, endpoint, query)
 	}
 	key := buildQueryKey("GetTransaction", query, tip.Height())
@@ -66,8 +66,8 @@ func (s *Source) CollectNonInclusion(
 			NetworkID: tip.Trailer.NetworkID, LedgerID: s.ID(), TransactionID: reference.ID,
 			FirstHeight: reference.FirstValidHeight, LastHeight: reference.ValidUntilHeight,
 		}}
-		var pruned []*client.Endpoint
-		endpointsByHeight := make(map[uint64][]*client.Endpoint)
+		var pruned []*remote.Endpoint
+		endpointsByHeight := make(map[uint64][]*remote.Endpoint)
 		for response := range endpoints.Ask(ctx, s.pool.ListInOrder(nil), timing, send) {
 			if tally.Add(response.Value.attestations); tally.IsComplete() {
 				return nonInclusionAnswer{attestations: tally.Counted}, len(tally.Counted) * entryOverheadBytes, nil
@@ -83,7 +83,7 @@ func (s *Source) CollectNonInclusion(
 		}
 		// The next block, which would replace this answer, may be far away.
 		time.AfterFunc(nonInclusionRetryInterval, func() { s.shared.deleteAnswer(key) })
-		others := slices.DeleteFunc(s.pool.ListInOrder(nil), func(endpoint *client.Endpoint) bool { return slices.Contains(pruned, endpoint) })
+		others := slices.DeleteFunc(s.pool.ListInOrder(nil), func(endpoint *remote.Endpoint) bool { return slices.Contains(pruned, endpoint) })
 		return nonInclusionAnswer{isPruned: s.IsQuorum(pruned) && !s.IsQuorum(others)}, 0, nil
 	})
 	if answer.executedHeight != 0 {
@@ -107,7 +107,7 @@ type nonInclusionAnswer struct {
 }
 
 func (s *Source) requestAttestations(
-	ctx context.Context, endpoint *client.Endpoint, query *proofrelayv1.GetTransactionRequest,
+	ctx context.Context, endpoint *remote.Endpoint, query *proofrelayv1.GetTransactionRequest,
 ) (nonInclusionAnswer, error) {
 	if endpoint.IsGateway() {
 		gateway := s.newGatewayClient(endpoint)

@@ -8,8 +8,8 @@ import (
 	"connectrpc.com/connect"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
+	"github.com/proofrelay/proofrelay/internal/sdk/remote"
 	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -41,7 +41,7 @@ func (s *Source) CollectPaymentLookups(
 	for index := range ids {
 		query.PaymentIds = append(query.PaymentIds, ids[index][:])
 	}
-	send := func(ctx context.Context, endpoint *client.Endpoint) (*proofrelayv1.GetPaymentsResponse, error) {
+	send := func(ctx context.Context, endpoint *remote.Endpoint) (*proofrelayv1.GetPaymentsResponse, error) {
 		return unwrapResponse(endpoint.Service.GetPayments(ctx, connect.NewRequest(query)))
 	}
 	timing := endpoints.Timing{Size: len(ids) * PaymentLookupBytes}

@@ -8,8 +8,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
+	"github.com/proofrelay/proofrelay/internal/sdk/remote"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -24,7 +24,7 @@ func buildQueryKey(method string, query proto.Message, height uint64) queryKey {
 
 // forwardQuery returns the answer of send, which is called once per query and height.
 func forwardQuery[T proto.Message](
-	ctx context.Context, s *Source, key queryKey, send endpoints.SendFunc[*client.Endpoint, T],
+	ctx context.Context, s *Source, key queryKey, send endpoints.SendFunc[*remote.Endpoint, T],
 ) (T, error) {
 	return shareAnswer(ctx, s, key, func(ctx context.Context) (T, int, error) {
 		answer, err := callUpstream(ctx, s, key.method, send)
@@ -60,7 +60,7 @@ type StateProof struct {
 func (s *Source) ProveState(ctx context.Context, key []byte, minHeight uint64) (*StateProof, error) {
 	query := &proofrelayv1.GetStateProofRequest{Key: key}
 	sharedKey := buildQueryKey("GetStateProof", query, minHeight)
-	send := func(ctx context.Context, endpoint *client.Endpoint) (*StateProof, error) {
+	send := func(ctx context.Context, endpoint *remote.Endpoint) (*StateProof, error) {
 		answer, err := unwrapResponse(endpoint.Service.GetStateProof(ctx, connect.NewRequest(query)))
 		if err != nil {
 			return nil, err
@@ -91,7 +91,7 @@ func (s *Source) ProveState(ctx context.Context, key []byte, minHeight uint64) (
 func (s *Source) ForwardStatus(ctx context.Context, minHeight uint64) (*proofrelayv1.GetStatusResponse, error) {
 	query := new(proofrelayv1.GetStatusRequest)
 	return forwardQuery(ctx, s, buildQueryKey("GetStatus", query, minHeight),
-		func(ctx context.Context, endpoint *client.Endpoint) (*proofrelayv1.GetStatusResponse, error) {
+		func(ctx context.Context, endpoint *remote.Endpoint) (*proofrelayv1.GetStatusResponse, error) {
 			answer, err := unwrapResponse(endpoint.Service.GetStatus(ctx, connect.NewRequest(query)))
 			if err != nil {
 				return nil, err
@@ -105,7 +105,7 @@ func (s *Source) ForwardChannels(
 	ctx context.Context, query *proofrelayv1.ListChannelsRequest, tipHeight uint64,
 ) (*proofrelayv1.ListChannelsResponse, error) {
 	return forwardQuery(ctx, s, buildQueryKey("ListChannels", query, tipHeight),
-		func(ctx context.Context, endpoint *client.Endpoint) (*proofrelayv1.ListChannelsResponse, error) {
+		func(ctx context.Context, endpoint *remote.Endpoint) (*proofrelayv1.ListChannelsResponse, error) {
 			// The page names no height, and an older one would lack a channel that the client saw opened.
 			if err := waitForEndpoint(ctx, endpoint, tipHeight); err != nil {
 				return nil, err
@@ -114,7 +114,7 @@ func (s *Source) ForwardChannels(
 		})
 }
 
-func waitForEndpoint(ctx context.Context, endpoint *client.Endpoint, height uint64) error {
+func waitForEndpoint(ctx context.Context, endpoint *remote.Endpoint, height uint64) error {
 	if height == 0 {
 		return nil
 	}
@@ -131,7 +131,7 @@ func (s *Source) ForwardBlock(
 	ctx context.Context, query *proofrelayv1.GetBlockRequest, tipHeight uint64,
 ) (*proofrelayv1.GetBlockResponse, error) {
 	key := buildQueryKey("GetBlock", query, tipHeight)
-	send := func(ctx context.Context, endpoint *client.Endpoint) (*proofrelayv1.GetBlockResponse, error) {
+	send := func(ctx context.Context, endpoint *remote.Endpoint) (*proofrelayv1.GetBlockResponse, error) {
 		return unwrapResponse(endpoint.BlockService.GetBlock(ctx, connect.NewRequest(query)))
 	}
 	// These answers are small, and a relayer's fork detection must not wait behind another client's blocks.

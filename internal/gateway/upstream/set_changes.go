@@ -9,8 +9,8 @@ import (
 	"connectrpc.com/connect"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
+	"github.com/proofrelay/proofrelay/internal/sdk/remote"
 	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -21,10 +21,10 @@ import (
 func (s *Source) DownloadSetChanges(ctx context.Context, tip *lightclient.Header) ([]*Header, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	send := func(ctx context.Context, endpoint *client.Endpoint) ([]*Header, error) {
+	send := func(ctx context.Context, endpoint *remote.Endpoint) ([]*Header, error) {
 		return s.listSetChanges(ctx, endpoint, tip.Height())
 	}
-	endpointsByDigest := make(map[protocol.Hash][]*client.Endpoint)
+	endpointsByDigest := make(map[protocol.Hash][]*remote.Endpoint)
 	signersByDigest := make(map[protocol.Hash]protocol.ValidatorSet)
 	candidatesByDigest := make(map[protocol.Hash][][]*Header)
 	var lastFailure error
@@ -82,7 +82,7 @@ func (s *Source) verifyCommits(changes []*Header) error {
 
 func (s *Source) listSetChanges(
 	ctx context.Context,
-	endpoint *client.Endpoint,
+	endpoint *remote.Endpoint,
 	lastHeight uint64,
 ) (changes []*Header, err error) {
 	if err := waitForEndpoint(ctx, endpoint, lastHeight); err != nil {
@@ -142,7 +142,7 @@ func (s *Source) FindSigners(changes []*Header, hash protocol.Hash) protocol.Val
 // block. A change from before the set in the network file, whose signers are unknown, is only decoded.
 func (s *Source) verifySetChange(
 	ctx context.Context,
-	endpoint *client.Endpoint,
+	endpoint *remote.Endpoint,
 	encoded []byte,
 ) (*lightclient.Header, error) {
 	change, err := s.VerifyHeaderSignatures(ctx, endpoint, encoded)

@@ -12,9 +12,10 @@ import (
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/genesis/networkfile"
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
+	"github.com/proofrelay/proofrelay/internal/sdk/chain"
+	"github.com/proofrelay/proofrelay/internal/sdk/sdkerr"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -35,7 +36,7 @@ func (v prunedValidator) GetHeader(
 	_ context.Context, request *connect.Request[proofrelayv1.GetHeaderRequest],
 ) (*connect.Response[proofrelayv1.GetHeaderResponse], error) {
 	if request.Msg.GetHeight() != 0 {
-		return nil, connect.NewError(connect.CodeOutOfRange, client.ErrHistoryPruned)
+		return nil, connect.NewError(connect.CodeOutOfRange, sdkerr.ErrHistoryPruned)
 	}
 	return connect.NewResponse(&proofrelayv1.GetHeaderResponse{Header: v.ledger.GetBlock(v.ledger.Height()).Header.Encode()}), nil
 }
@@ -77,7 +78,7 @@ func openSourceWithValidators(
 	if validators != nil {
 		network.Ledgers[0].Validators = validators
 	}
-	sdk, err := client.New(network)
+	sdk, err := chain.New(network)
 	require.NoError(t, err)
 	t.Cleanup(sdk.Close)
 	return NewSource(t.Context(), sdk.Ledgers()[0], nil)

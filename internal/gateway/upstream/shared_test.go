@@ -17,9 +17,10 @@ import (
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/apiserver/caller"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
+	"github.com/proofrelay/proofrelay/internal/sdk/chain"
+	"github.com/proofrelay/proofrelay/internal/sdk/remote"
 )
 
 func TestIdenticalQueriesShareOneFetchThatNoCallerCanCancel(t *testing.T) {
@@ -104,8 +105,8 @@ func (s *slowBlockService) GetBlock(
 func TestOneClientCannotStartManyBlockDownloads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		service := new(slowBlockService)
-		source := NewSource(t.Context(), new(client.Ledger), nil)
-		source.pool = endpoints.NewPool([]*client.Endpoint{{BlockService: service}}, endpoints.Options[*client.Endpoint]{})
+		source := NewSource(t.Context(), &chain.Ledger{Group: new(remote.Group)}, nil)
+		source.pool = endpoints.NewPool([]*remote.Endpoint{{BlockService: service}}, endpoints.Options[*remote.Endpoint]{})
 		ctx := caller.NewContext(t.Context(), caller.Identity{Address: netip.AddrFrom4([4]byte{1})})
 		var callers sync.WaitGroup
 		defer callers.Wait()
@@ -138,8 +139,8 @@ func TestCanceledRequestLastsAsLongAsTheFetchThatItsBudgetPaysFor(t *testing.T) 
 
 func TestBlockDownloadsOfOneClientDelayAnotherByOneDownload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		source := NewSource(t.Context(), new(client.Ledger), nil)
-		source.pool = endpoints.NewPool([]*client.Endpoint{{BlockService: new(slowBlockService)}}, endpoints.Options[*client.Endpoint]{})
+		source := NewSource(t.Context(), &chain.Ledger{Group: new(remote.Group)}, nil)
+		source.pool = endpoints.NewPool([]*remote.Endpoint{{BlockService: new(slowBlockService)}}, endpoints.Options[*remote.Endpoint]{})
 		downloadBlock := func(address netip.Addr, height uint64) {
 			ctx := caller.NewContext(t.Context(), caller.Identity{Address: address})
 			_, err := source.ForwardBlock(ctx, &proofrelayv1.GetBlockRequest{Height: height}, 0)

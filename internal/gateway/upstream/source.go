@@ -14,9 +14,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/internal/gateway/index"
+	"github.com/proofrelay/proofrelay/internal/sdk/chain"
+	"github.com/proofrelay/proofrelay/internal/sdk/remote"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -30,10 +31,10 @@ const (
 
 // Source is safe for concurrent use.
 type Source struct {
-	*client.Ledger
+	*chain.Ledger
 	// lifetime ends the requests that several clients share, which no single client may cancel.
 	lifetime      context.Context
-	pool          *endpoints.Pool[*client.Endpoint]
+	pool          *endpoints.Pool[*remote.Endpoint]
 	latency       endpoints.Latency
 	headers       *lru.Cache[uint64, *Header]
 	tip           atomic.Pointer[Header]
@@ -45,11 +46,11 @@ type Source struct {
 }
 
 // NewSource returns a Source that reads from the endpoints of ledger until lifetime ends.
-func NewSource(lifetime context.Context, ledger *client.Ledger, registerer prometheus.Registerer) *Source {
+func NewSource(lifetime context.Context, ledger *chain.Ledger, registerer prometheus.Registerer) *Source {
 	s := &Source{
 		Ledger:    ledger,
 		lifetime:  lifetime,
-		pool:      endpoints.NewPool(ledger.Endpoints(), endpoints.Options[*client.Endpoint]{StableOrder: true}),
+		pool:      endpoints.NewPool(ledger.Endpoints(), endpoints.Options[*remote.Endpoint]{StableOrder: true}),
 		shared:    newSharedRequests(),
 		blockSlot: semaphore.NewWeighted(1),
 		requestCounts: promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{
@@ -72,7 +73,7 @@ type Header struct {
 // resolveHeader returns the verified header at height. It reads encoded only if that is not yet known.
 func (s *Source) resolveHeader(
 	ctx context.Context,
-	endpoint *client.Endpoint,
+	endpoint *remote.Endpoint,
 	height uint64,
 	encoded []byte,
 ) (*Header, error) {
@@ -127,11 +128,11 @@ func callUpstream[T any](
 	ctx context.Context,
 	s *Source,
 	method string,
-	send endpoints.SendFunc[*client.Endpoint, T],
+	send endpoints.SendFunc[*remote.Endpoint, T],
 ) (T, error) {
 	s.requestCounts.WithLabelValues(method).Inc()
 	timing := endpoints.Timing{HedgeDelay: hedgeDelay, Latency: &s.latency}
-	value, _, err := endpoints.Call(ctx, s.pool, endpoints.Request[*client.Endpoint, T]{Timing: timing, Send: send})
+	value, _, err := endpoints.Call(ctx, s.pool, endpoints.Request[*remote.Endpoint, T]{Timing: timing, Send: send})
 	if err != nil {
 		return value, convertFailure(err)
 	}

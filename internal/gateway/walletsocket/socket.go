@@ -16,10 +16,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/apiserver/wsclose"
 	"github.com/proofrelay/proofrelay/internal/gateway/capacity"
 	"github.com/proofrelay/proofrelay/internal/gateway/service"
+	"github.com/proofrelay/proofrelay/internal/sdk/remote"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -148,7 +148,7 @@ func (s *socket) sendResponse(requestID uint32, response *proofrelayv1.WalletRes
 
 func (s *socket) describeError(err error) *proofrelayv1.WalletResponse {
 	converted, _ := errors.AsType[*connect.Error](s.Server.ConvertError(Pattern, err))
-	retryDelay, _ := client.GetRetryDelay(converted)
+	retryDelay, _ := remote.GetRetryDelay(converted)
 	return &proofrelayv1.WalletResponse{Response: &proofrelayv1.WalletResponse_Error{Error: &proofrelayv1.WalletError{
 		Code:         converted.Code().String(),
 		Message:      strings.ToValidUTF8(converted.Message(), "\uFFFD"),

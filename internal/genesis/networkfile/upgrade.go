@@ -8,19 +8,19 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/fileio/tomlfile"
 	"github.com/proofrelay/proofrelay/internal/genesis"
+	"github.com/proofrelay/proofrelay/internal/sdk/netconfig"
 )
 
 // Update passes the network file at path to edit, and replaces the file atomically if that changed it.
-func Update(path string, edit func(network *client.Network) error) (*client.Network, error) {
+func Update(path string, edit func(network *netconfig.Network) error) (*netconfig.Network, error) {
 	// LoadNetwork resolves a relative path, which the file must keep as it is written.
-	var written client.Network
+	var written netconfig.Network
 	if err := tomlfile.Load(path, &written); err != nil {
 		return nil, err
 	}
-	network, err := client.LoadNetwork(path)
+	network, err := netconfig.LoadNetwork(path)
 	if err != nil {
 		return nil, err
 	}
@@ -49,7 +49,7 @@ func Update(path string, edit func(network *client.Network) error) (*client.Netw
 
 // AddGenesisID gives network the ID of document, unless document is the genesis of another network. It
 // does not compare the validators, because a network file may start from a later set.
-func AddGenesisID(network *client.Network, document *genesis.Genesis) error {
+func AddGenesisID(network *netconfig.Network, document *genesis.Genesis) error {
 	expected := Build(document, nil)
 	if !network.GenesisTime.Equal(expected.GenesisTime) {
 		return fmt.Errorf("the genesis is of another network: its genesis_time is %s, but the network file has %s",

@@ -13,11 +13,11 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/genesis/networkfile"
 	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
 	"github.com/proofrelay/proofrelay/internal/relayer"
+	"github.com/proofrelay/proofrelay/internal/sdk/netconfig"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -35,7 +35,7 @@ type Network struct {
 	Kestrel, Osprey *Ledger
 
 	t               *testing.T
-	config          *client.Network
+	config          *netconfig.Network
 	validatorsByURL map[string]*Validator
 	gateways        sync.Map // handlers by URL
 }

@@ -14,9 +14,10 @@ import (
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/apiserver/apicodec"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
+	"github.com/proofrelay/proofrelay/internal/sdk/chain"
+	"github.com/proofrelay/proofrelay/internal/sdk/remote"
 	"github.com/proofrelay/proofrelay/lightclient"
 )
 
@@ -25,7 +26,7 @@ const maxResponseBytes = 8 << 20
 
 // Endpoint is the API of one validator or gateway. Its answers are bounded in size, but not verified.
 type Endpoint struct {
-	*client.Endpoint
+	*remote.Endpoint
 	// Service replaces that of client.Endpoint, whose size limit must fit pages of events.
 	Service proofrelayv1connect.LedgerServiceClient
 	Relay   proofrelayv1connect.RelayServiceClient
@@ -45,7 +46,7 @@ type Rotation = endpoints.Rotation[*Endpoint]
 // Pool holds the endpoints of one ledger. It is safe for concurrent use.
 type Pool struct {
 	*endpoints.Pool[*Endpoint]
-	Ledger    *client.Ledger
+	Ledger    *chain.Ledger
 	Endpoints []*Endpoint
 
 	onSuspend func(endpoint *Endpoint, reason error)
@@ -57,7 +58,7 @@ type Pool struct {
 
 // NewPool returns the pool of ledger's endpoints. It calls onSuspend whenever it suspends one. The
 // caller must call Run.
-func NewPool(ledger *client.Ledger, onSuspend func(endpoint *Endpoint, reason error)) *Pool {
+func NewPool(ledger *chain.Ledger, onSuspend func(endpoint *Endpoint, reason error)) *Pool {
 	pool := &Pool{Ledger: ledger, onSuspend: onSuspend}
 	codec := apicodec.WithClientCodec(maxResponseBytes)
 	for _, endpoint := range ledger.Endpoints() {

@@ -1,5 +1,5 @@
 // The requests of concurrent waits overtake each other, and a pool rejects a gap in the account sequences. Only one
-// request with all of a sender's transactions gets them accepted. client/wait_sequence.go is the same in Go.
+// request with all of a sender's transactions gets them accepted. internal/sdk/txwait/wait_sequence.go is the same in Go.
 
 import { MAX_REQUEST_TRANSACTIONS, submitToEndpoint } from "./bulk.ts";
 import type { Endpoint } from "./endpoint.ts";
