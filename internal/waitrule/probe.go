@@ -6,6 +6,7 @@ func (w *Wait) handleTimer(event *Event, actions *Actions) {
 	isDue := func(dueTime time.Time) bool { return !dueTime.IsZero() && !event.Time.Before(dueTime) }
 	if isDue(w.copyTime) {
 		w.copyTime = time.Time{}
+		w.isCopyDeferred = w.config.ExpectsReceipt && !w.hasPrimary
 		if actions.SendCopy = !w.config.ExpectsReceipt; !actions.SendCopy && w.hasPrimary && w.probe == probeAbsent {
 			actions.StartProbe = true
 			w.probe = probeStarted
@@ -25,20 +26,29 @@ func (w *Wait) schedulePing(event *Event) {
 }
 
 func (w *Wait) startProbe(event *Event, actions *Actions) {
-	if !event.Time.Before(w.dueTime) && w.attempts.overdueTime.IsZero() {
-		w.attempts.overdueTime = event.Time
-		w.attempts.roundTime = event.Time
-		if w.retryTime.IsZero() {
-			// Earlier failures ended with an answer, and say nothing about this delay.
-			w.attempts.failureTime = time.Time{}
-		}
+	if !event.Time.Before(w.dueTime) {
+		w.markOverdue(event.Time)
 	}
+	if w.attempts.hasProbeAnswered || w.retryTime.IsZero() {
+		// Earlier failures ended with an answer. Counting the time since then, each faulty operator would double the wait.
+		w.attempts.failureTime = time.Time{}
+	}
+	w.attempts.hasProbeAnswered = false
+	w.attempts.probeHeaderTime = time.Time{}
 	actions.StartProbe = true
 	w.probe = probeStarted
 	w.retryTime = event.Time.Add(OverdueDelay + w.extendBackoff(event, w.getMaxBackoff(maxOverloadBackoff)))
 	if w.hasPrimary && !event.Time.Before(w.dueTime) {
 		// Two slow gateways suggest a congested network, in which the running watch reports sooner than a third.
 		w.retryTime = selectLater(w.retryTime, w.slackEndTime)
+	}
+}
+
+// markOverdue starts the first round, unless it has begun.
+func (w *Wait) markOverdue(now time.Time) {
+	if w.attempts.overdueTime.IsZero() {
+		w.attempts.overdueTime = now
+		w.attempts.roundTime = now
 	}
 }
 
@@ -82,11 +92,14 @@ func (w *Wait) handleAnswer(event *Event, actions *Actions) {
 		return
 	}
 	w.probe = probeAnswered
+	w.attempts.hasProbeAnswered = true
 	w.retryTime = time.Time{}
 	actions.StartQuery = event.IsPastLastHeight
 	if !w.hasPrimary {
-		w.keepOnlyWatch(RoleProbe, actions)
-		w.attempts.hasPrimaryAnswered = true
+		w.promoteAnsweredProbe(actions)
+		if w.isCopyDeferred && !w.hasReceipt && w.stage == AwaitingInclusion {
+			w.copyTime = w.config.computeCopyTime(event.Time)
+		}
 	}
 	if event.Time.Before(w.dueTime) {
 		w.allowResponseTime(event.Time)
@@ -97,10 +110,7 @@ func (w *Wait) handleAnswer(event *Event, actions *Actions) {
 
 // countOverdueAnswer schedules the probe that follows one whose endpoint lacks the overdue state too.
 func (w *Wait) countOverdueAnswer(event *Event, actions *Actions) {
-	if w.attempts.overdueTime.IsZero() {
-		w.attempts.overdueTime = event.Time
-		w.attempts.roundTime = event.Time
-	}
+	w.markOverdue(event.Time)
 	w.attempts.answerCount++
 	roundLength := max(w.config.RoundLength, 1)
 	if laterCount := w.attempts.answerCount - roundLength + 1; laterCount > 0 && laterCount%answersPerQuery == 0 {
@@ -111,12 +121,15 @@ func (w *Wait) countOverdueAnswer(event *Event, actions *Actions) {
 		w.checkedTime = selectLater(w.checkedTime, w.attempts.roundTime.Add(-minBackoff))
 		w.attempts.roundTime = event.Time
 	}
+	// With fewer answers, the primary may be one of many slow gateways, and the probe one that withholds the result.
+	if 2*w.attempts.answerCount > roundLength && w.attempts.probeHeaderTime.After(w.attempts.primaryHeaderTime) {
+		w.promoteAnsweredProbe(actions)
+	}
 	nextBlock := w.config.computeDeadline(w.stage, w.startTime, event.Time)
 	switch {
 	case event.IsValidator && w.stage == AwaitingInclusion:
 		// A gateway sends the transaction again before each slot. Without one, the wallet must do that itself.
 		w.deadline = nextBlock
-		w.attempts.failureTime = time.Time{}
 	case w.attempts.answerCount < roundLength:
 		w.retryTime = event.Time.Add(event.applyJitter(minBackoff))
 	default:
@@ -134,8 +147,12 @@ func (w *Wait) keepOneWatch(actions *Actions) {
 	if w.attempts.hasPrimaryAnswered {
 		w.keepOnlyWatch(RolePrimary, actions)
 	} else {
-		w.keepOnlyWatch(RoleProbe, actions)
+		w.promoteAnsweredProbe(actions)
 	}
+}
+
+func (w *Wait) promoteAnsweredProbe(actions *Actions) {
+	w.keepOnlyWatch(RoleProbe, actions)
 	w.attempts.hasPrimaryAnswered = true
 }
 
@@ -147,6 +164,7 @@ func (w *Wait) handleFailure(event *Event, actions *Actions) {
 	}
 	isFirstFailure := !w.attempts.hasFailed
 	w.attempts.hasFailed = true
+	w.attempts.hasProbeAnswered = false
 	if event.Role == RoleProbe {
 		w.probe = probeAbsent
 	} else if w.hasPrimary = false; w.probe != probeAbsent {

@@ -11,9 +11,11 @@
 //
 // A wallet whose deadline passes keeps its primary, and starts a probe at each other operator in turn. The first watch
 // that has a new state or evidence becomes the primary. After one round of answers without either, it backs off.
+// In the second half of that round and later, a probe also replaces a primary that has an older header.
 //
 // A wait has at most two watches. An endpoint that is silent or refuses work only lengthens the delay before the next
-// probe, so an overload causes few requests. Nothing here decides a result: only proofs and quorums do.
+// probe, so an overload causes few requests. An answer ends that backoff, so a few faulty operators cost seconds however
+// long the wait has lasted. Nothing here decides a result: only proofs and quorums do.
 package waitrule
 
 import "time"
@@ -63,6 +65,8 @@ type Wait struct {
 	probe      probeState
 	// copyTime is when a second operator gets the transaction, and pingTime when the primary is tested. Each may be zero.
 	copyTime, pingTime time.Time
+	// isCopyDeferred means that there was no primary at copyTime. The next one may drop the transaction too.
+	isCopyDeferred bool
 	// retryTime replaces dueTime while a probe has not answered or after a failure, and is otherwise zero.
 	retryTime time.Time
 
@@ -73,12 +77,17 @@ type Wait struct {
 type attempts struct {
 	// overdueTime is when the deadline first passed, and roundTime when the latest round of probes began.
 	overdueTime, roundTime time.Time
-	// failureTime starts the current backoff. Each delay is as long as the failures have lasted.
+	// failureTime starts the current backoff. Each delay is as long as the consecutive failures have lasted.
 	failureTime time.Time
+	// primaryHeaderTime and probeHeaderTime are the block times of the latest evidence of each watch, or zero.
+	primaryHeaderTime, probeHeaderTime time.Time
+
 	answerCount int
 	claimCount  int
 	hasFailed   bool
 	hasProof    bool
+	// hasProbeAnswered means that the latest probe has answered, and that no watch has failed since.
+	hasProbeAnswered bool
 	// hasPrimaryAnswered means that the primary has responded since the last round.
 	hasPrimaryAnswered bool
 }
@@ -175,6 +184,9 @@ func (w *Wait) allowResponseTime(now time.Time) {
 func (w *Wait) keepOnlyWatch(role Role, actions *Actions) {
 	actions.PromoteProbe = role == RoleProbe
 	actions.CancelProbe = role == RolePrimary && w.probe != probeAbsent
+	if role == RoleProbe {
+		w.attempts.primaryHeaderTime = w.attempts.probeHeaderTime
+	}
 	w.hasPrimary = true
 	w.probe = probeAbsent
 	w.retryTime = time.Time{}
@@ -184,8 +196,14 @@ func (w *Wait) handleProgress(event *Event, actions *Actions) {
 	if event.Stage <= w.stage {
 		return
 	}
-	if event.Role != RoleQuery {
+	// A backoff of the previous stage must not outlast it.
+	switch {
+	case event.Role != RoleQuery:
 		w.keepOnlyWatch(event.Role, actions)
+	case w.hasPrimary:
+		w.retryTime = time.Time{}
+	default:
+		w.retryTime = selectEarlier(w.retryTime, event.Time.Add(OverdueDelay))
 	}
 	w.startStage(event.Time, event.Stage, event.BlockTime)
 }
@@ -207,6 +225,11 @@ func (w *Wait) handleReceipt(event *Event, actions *Actions) {
 
 func (w *Wait) handleEvidence(event *Event, actions *Actions) {
 	w.recordSignedTime(event.Time, event.BlockTime)
+	if event.Role == RoleProbe {
+		w.attempts.probeHeaderTime = event.BlockTime
+	} else {
+		w.attempts.primaryHeaderTime = event.BlockTime
+	}
 	if event.ProvesAbsence {
 		w.checkedTime = selectLater(w.checkedTime, event.BlockTime)
 	}

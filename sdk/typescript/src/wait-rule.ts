@@ -5,7 +5,8 @@
 // says when the next state is due. Only evidence moves that deadline: the operators' receipt for the submission, or a
 // signed header that explains the wait. A wallet whose deadline passes keeps its primary, and starts a probe at each other
 // operator in turn. The first watch that has a new state or evidence becomes the primary. After one round of answers
-// without either, the wallet backs off.
+// without either, the wallet backs off. In the second half of that round and later, a probe also replaces a primary that has
+// an older header.
 //
 // A wait has at most two watches. Nothing here decides a result: only proofs and quorums do.
 
@@ -69,12 +70,17 @@ class Attempts {
   overdueTime = NO_TIME;
   /** When the latest round of probes began. */
   roundTime = NO_TIME;
-  /** Starts the current backoff. Each delay is as long as the failures have lasted. */
+  /** Starts the current backoff. Each delay is as long as the consecutive failures have lasted. */
   failureTime = NO_TIME;
+  /** The block times of the latest evidence of each watch. */
+  primaryHeaderTime = NO_TIME;
+  probeHeaderTime = NO_TIME;
   answerCount = 0;
   claimCount = 0;
   hasFailed = false;
   hasProof = false;
+  /** Whether the latest probe has answered, and no watch has failed since. */
+  hasProbeAnswered = false;
   /** Whether the primary has responded since the last round. */
   hasPrimaryAnswered = false;
 }
@@ -101,6 +107,8 @@ export class WaitRule {
   #probe: "absent" | "started" | "answered" = "absent";
   /** When a second operator gets the transaction. */
   #copyTime = NO_TIME;
+  /** Whether there was no primary at copyTime. The next one may drop the transaction too. */
+  #isCopyDeferred = false;
   #pingTime = NO_TIME;
   /** Replaces the deadline while a probe has not answered or after a failure. */
   #retryTime = NO_TIME;
@@ -173,6 +181,7 @@ export class WaitRule {
   #keepOnlyWatch(role: Role, actions: Actions): void {
     actions.promoteProbe = role === "probe";
     actions.cancelProbe = role === "primary" && this.#probe !== "absent";
+    if (role === "probe") this.#attempts.primaryHeaderTime = this.#attempts.probeHeaderTime;
     this.#hasPrimary = true;
     this.#probe = "absent";
     this.#retryTime = NO_TIME;
@@ -180,7 +189,9 @@ export class WaitRule {
 
   #handleProgress({ role, time, stage, blockTime }: WaitEvent & { kind: "progress" }, actions: Actions): void {
     if (!isLaterStage(stage, this.#stage)) return;
+    // A backoff of the previous stage must not outlast it.
     if (role !== "query") this.#keepOnlyWatch(role, actions);
+    else this.#retryTime = this.#hasPrimary ? NO_TIME : Math.min(this.#retryTime, time + OVERDUE_DELAY_MS);
     this.#startStage(time, stage, blockTime);
   }
 
@@ -199,6 +210,7 @@ export class WaitRule {
   #handleEvidence(event: WaitEvent & { kind: "evidence" }, actions: Actions): void {
     const { blockTime } = event;
     this.#recordSignedTime(event.time, blockTime);
+    this.#attempts[event.role === "probe" ? "probeHeaderTime" : "primaryHeaderTime"] = blockTime;
     if (event.provesAbsence) this.#checkedTime = Math.max(this.#checkedTime, blockTime);
     const schedule = this.#stage === "credit" ? this.#config.destination : this.#config.source;
     const expiry = computeEvidenceExpiry(schedule, blockTime, Math.min(event.signedTime, event.time + this.#clockLag)) - this.#clockLag;
@@ -225,6 +237,7 @@ export class WaitRule {
     const isDue = (dueTime: number) => dueTime !== NO_TIME && event.time >= dueTime;
     if (isDue(this.#copyTime)) {
       this.#copyTime = NO_TIME;
+      this.#isCopyDeferred = this.#config.expectsReceipt && !this.#hasPrimary;
       actions.sendCopy = !this.#config.expectsReceipt;
       if (!actions.sendCopy && this.#hasPrimary && this.#probe === "absent") {
         actions.startProbe = true;
@@ -244,18 +257,20 @@ export class WaitRule {
     this.#pingTime = findNextSlot(slower, event.time) + applyJitter(event, OVERDUE_DELAY_MS);
   }
 
-  /** Records time as the start of the delay, and reports whether the wait was not yet overdue. */
-  #markOverdue(time: number): boolean {
-    if (this.#attempts.overdueTime !== NO_TIME) return false;
+  /** Starts the first round, unless it has begun. */
+  #markOverdue(time: number): void {
+    if (this.#attempts.overdueTime !== NO_TIME) return;
     this.#attempts.overdueTime = time;
     this.#attempts.roundTime = time;
-    return true;
   }
 
   #startProbe(event: WaitEvent, actions: Actions): void {
     const isOverdue = event.time >= this.#deadline.dueTime;
-    // Earlier failures that ended with an answer say nothing about this delay.
-    if (isOverdue && this.#markOverdue(event.time) && this.#retryTime === NO_TIME) this.#attempts.failureTime = NO_TIME;
+    if (isOverdue) this.#markOverdue(event.time);
+    // Earlier failures ended with an answer. Counting the time since then, each faulty operator would double the wait.
+    if (this.#attempts.hasProbeAnswered || this.#retryTime === NO_TIME) this.#attempts.failureTime = NO_TIME;
+    this.#attempts.hasProbeAnswered = false;
+    this.#attempts.probeHeaderTime = NO_TIME;
     actions.startProbe = true;
     this.#probe = "started";
     this.#retryTime = event.time + OVERDUE_DELAY_MS + this.#extendBackoff(event, this.#limitBackoff(MAX_OVERLOAD_BACKOFF_MS));
@@ -287,11 +302,12 @@ export class WaitRule {
     }
     if (this.#probe !== "started") return;
     this.#probe = "answered";
+    this.#attempts.hasProbeAnswered = true;
     this.#retryTime = NO_TIME;
     actions.startQuery = event.isPastLastHeight;
     if (!this.#hasPrimary) {
-      this.#keepOnlyWatch("probe", actions);
-      this.#attempts.hasPrimaryAnswered = true;
+      this.#promoteAnsweredProbe(actions);
+      if (this.#isCopyDeferred && !this.#hasReceipt && this.#stage === "inclusion") this.#copyTime = computeCopyTime(this.#config, event.time);
     }
     if (event.time < this.#deadline.dueTime) this.#allowResponseTime(event.time);
     else this.#countOverdueAnswer(event, actions);
@@ -310,11 +326,12 @@ export class WaitRule {
       this.#checkedTime = Math.max(this.#checkedTime, attempts.roundTime - MIN_BACKOFF_MS);
       attempts.roundTime = event.time;
     }
+    // With fewer answers, the primary may be one of many slow gateways, and the probe one that withholds the result.
+    if (2 * attempts.answerCount > roundLength && attempts.probeHeaderTime > attempts.primaryHeaderTime) this.#promoteAnsweredProbe(actions);
     const nextBlock = computeDeadline(this.#config, this.#stage, this.#startTime, event.time);
     if (event.isValidator && this.#stage === "inclusion") {
       // A gateway sends the transaction again before each slot. Without one, the wallet must do that itself.
       this.#deadline = nextBlock;
-      attempts.failureTime = NO_TIME;
     } else if (attempts.answerCount < roundLength) {
       this.#retryTime = event.time + applyJitter(event, MIN_BACKOFF_MS);
     } else {
@@ -323,9 +340,14 @@ export class WaitRule {
       this.#schedulePing(event);
       if (this.#probe === "absent") return;
       // Such waits accumulate, so each may hold only one connection.
-      this.#keepOnlyWatch(attempts.hasPrimaryAnswered ? "primary" : "probe", actions);
-      attempts.hasPrimaryAnswered = true;
+      if (attempts.hasPrimaryAnswered) this.#keepOnlyWatch("primary", actions);
+      else this.#promoteAnsweredProbe(actions);
     }
+  }
+
+  #promoteAnsweredProbe(actions: Actions): void {
+    this.#keepOnlyWatch("probe", actions);
+    this.#attempts.hasPrimaryAnswered = true;
   }
 
   #handleFailure(event: WaitEvent, actions: Actions): void {
@@ -335,6 +357,7 @@ export class WaitRule {
     if (kind === "unproven") actions.startQuery = ++attempts.claimCount >= CLAIMS_PER_QUERY;
     const isFirstFailure = !attempts.hasFailed;
     attempts.hasFailed = true;
+    attempts.hasProbeAnswered = false;
     if (event.role === "probe") this.#probe = "absent";
     else this.#hasPrimary = false;
     if (this.#probe !== "absent") {
