@@ -1,5 +1,3 @@
-// Package apiserver is the HTTP server of the public API, for validators and gateways: gRPC, gRPC-Web
-// and Connect (HTTP JSON) on one port, behind the limits of package admission.
 package apiserver
 
 import (

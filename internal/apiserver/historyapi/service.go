@@ -1,5 +1,3 @@
-// Package historyapi implements the methods of LedgerService that read finalized history, for any
-// store of it. Its handlers need the context of a request that package admission has admitted.
 package historyapi
 
 import (

@@ -1,5 +1,3 @@
-// Package membudget accounts for the memory of concurrent requests. A full budget evicts requests
-// that wait for their client before it refuses a new one; the user's policy selects them.
 package membudget
 
 import (

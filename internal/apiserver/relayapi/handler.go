@@ -1,5 +1,3 @@
-// Package relayapi has the parts of RelayService that validators and gateways share: the limits and
-// metering of requests, their validation, and the classification of outcomes.
 package relayapi
 
 import (

@@ -1,5 +1,3 @@
-// Package mirror joins the parts that a gateway has for one ledger. The API handlers and the web page
-// read everything through it.
 package mirror
 
 import (

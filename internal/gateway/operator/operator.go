@@ -1,7 +1,3 @@
-// Package operator collects other operators' confirmations for this gateway's wallets, which then need no connection
-// to those operators. trust.Confirmation says what one proves.
-//
-// Forwarding is best effort and never repeated: a wallet without a receipt sends its own copy.
 package operator
 
 import (

@@ -1,4 +1,3 @@
-// Package rest serves the gateway's data as decoded JSON and server-sent events. openapi.yaml describes it.
 package rest
 
 import (

@@ -1,4 +1,3 @@
-// Package service implements a gateway's GatewayService, and the LedgerService of each ledger.
 package service
 
 import (

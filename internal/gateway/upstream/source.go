@@ -1,5 +1,3 @@
-// Package upstream reads one ledger from validators or from other gateways. However many clients ask, each
-// distinct query costs the upstream endpoints one request per block, and all balance reads share requests.
 package upstream
 
 import (

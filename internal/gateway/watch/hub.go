@@ -1,5 +1,3 @@
-// Package watch wakes the clients that wait for a transaction or a batch. A block costs one map lookup per
-// transaction and per batch, however many clients wait for something else.
 package watch
 
 import (

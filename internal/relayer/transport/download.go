@@ -1,5 +1,3 @@
-// Package transport moves relay messages over the validators' API: it downloads and verifies them
-// on one ledger, and offers and uploads them on the other.
 package transport
 
 import (

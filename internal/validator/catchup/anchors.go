@@ -17,7 +17,7 @@ import (
 
 // A download follows block hashes down from an anchor: a height whose block hash is known to be this ledger's.
 // A stored header anchors the end of each gap. Below a height that no peer has, the chain is broken, and the
-// download needs another anchor. A stored validator set change is none: the set chain covers only its height and
+// download needs another anchor. A stored validator set change is no anchor: the set chain covers only its height and
 // its set, so a snapshot's source with retired keys could have replaced the rest of that header.
 
 // anchorAtStoredHeader starts the download at heights.Last. It returns store.ErrPruned if the log has neither

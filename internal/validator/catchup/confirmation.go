@@ -70,7 +70,8 @@ func (c *confirmer) confirmCurrentSet(
 	}
 	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()
-	// Every peer is heard, because a single one with a later change voids the claims of those that are catching up too.
+	// This waits for all peers instead of a quorum. The first answers may come from peers that are also catching up,
+	// and a single peer with a later set change voids their claims.
 	var requests sync.WaitGroup
 	var genesisPeers []int
 	requestTime := bootclock.Now()
@@ -88,9 +89,10 @@ func (c *confirmer) confirmCurrentSet(
 	return c.tracker.FindConfirmed(cutoff)
 }
 
-// recordGenesisClaims counts peers at height 0 like equally advanced peers at any other height, unless a set change is
-// known. The tracker ignores that height. Here neither side has lost its blocks: a validator reports height 0, and
-// counts it, only if its signing state shows that it has missed the first ones.
+// recordGenesisClaims records a claim of the genesis set for each peer at height 0, unless a set change is known. The
+// tracker ignores claims at height 0, so they are recorded at height 1. That is safe because neither side has lost its
+// blocks: a validator reports height 0, and counts a peer's report of it, only if its signing state shows that it has
+// never had a block.
 func (c *confirmer) recordGenesisClaims(peerIndexes []int, requestTime bootclock.Time) {
 	if slices.ContainsFunc(c.latestChanges, func(change trust.Claim) bool { return change.Height > 0 }) {
 		return
@@ -155,9 +157,10 @@ func (c *confirmer) confirmHeader(
 }
 
 // listWaitingVoters returns the configured peers that signed header and report the height below it, if header is the
-// latest one of servingPeer. After a crash only that peer may have stored it, and if it is the first block or changes
-// the set, no claim from the height below counts. These voters confirm header as if they served it: whoever can forge
-// the vote of a peer can also answer as that peer.
+// latest one of servingPeer. After a crash, servingPeer may be the only peer that has stored header. If header is the
+// first block or changes the set, the claims of the peers at the height below do not count, so nothing else could
+// confirm it. These voters therefore count as if they served header. That is no weaker, because whoever can forge the
+// vote of a peer can also answer as that peer.
 func (c *confirmer) listWaitingVoters(
 	header *lightclient.Header, servingPeer protocol.PublicKey, responses peersync.StatusResponses,
 ) []protocol.PublicKey {

@@ -12,13 +12,17 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// leadsToPendingChange reports whether header, for which confirmHeader has just failed, is a set change that too few
-// peers have stored, or one of its ancestors at the source. Such a change voids the claims of the peers that lack it, so
-// without this rule none of them could download it after a crash.
+// A pending change is a validator set change that too few peers stored before a crash. It voids the claims of the peers
+// that lack it, so confirmHeader fails for it, and without the rule in this file none of those peers could download it.
 //
-// header must lead to the last change of every peer that lists one above attempt.height. So if it is forged, no honest
-// peer that counts has listed such a change. Its forger could then have named the local set as current instead, and the
-// same peers would have confirmed that. A change with a confirmed successor is genuine, and needs no such peers.
+// The rule accepts a header that leads to the last change of every peer that lists one above the local height, if a
+// quorum of peers has answered. This gives a forger no new power. If the header is forged, no honest peer in that quorum
+// has listed such a change. The forger could then have named the local set as current instead, and the same peers would
+// have confirmed that. The quorum is not needed if the confirmed current set has signed the block after the change,
+// because that proves the change genuine.
+
+// leadsToPendingChange reports whether header is a pending change, or one of its ancestors at the source of attempt.
+// confirmHeader must have just failed for header.
 func (c *confirmer) leadsToPendingChange(ctx context.Context, attempt syncAttempt, header *lightclient.Header) bool {
 	changes, countedPeers := c.collectLastChanges(attempt)
 	maps.DeleteFunc(c.pendingChains, func(hash protocol.Hash, _ *trustedChain) bool { return changes[hash] == nil })
@@ -35,7 +39,7 @@ func (c *confirmer) leadsToPendingChange(ctx context.Context, attempt syncAttemp
 	}
 	for hash, change := range changes {
 		if c.pendingChains[hash] == nil {
-			// With the parent's hash, source need not have stored the change itself.
+			// The chain starts with the hash of the change's parent too, so source need not have stored the change itself.
 			c.pendingChains[hash] = &trustedChain{height: change.Height(), hashes: []protocol.Hash{hash, change.ParentHash()}}
 		}
 		if c.pendingChains[hash].checkAncestor(ctx, source, header) != nil {
@@ -86,7 +90,8 @@ func (c *confirmer) collectLastChanges(attempt syncAttempt) (changes map[protoco
 		}
 		if listed != nil && listed.Height() > attempt.height {
 			changes[listed.Hash()] = listed
-			// A peer without that block may have the header from a snapshot's source, which can replace its parent hash.
+			// A peer without that block may have got the header from the source of a snapshot, which could have altered
+			// the parent hash in it. Such a peer does not count.
 			if !reportsBlock(attempt.responses, c.Peers[peerIndex], listed.Height()) {
 				continue
 			}
@@ -99,8 +104,9 @@ func (c *confirmer) collectLastChanges(attempt syncAttempt) (changes map[protoco
 	return changes, countedPeers
 }
 
-// reportsBlock reports whether the status of peerKey in responses includes the block at height. That holds for
-// FirstHeight-1 too, which the peer has executed, or has confirmed as the block of its snapshot.
+// reportsBlock reports whether the status of peerKey in responses shows that the peer knows the block at height to be
+// genuine. That covers the blocks that it serves, and also the block just below its FirstHeight: the peer has either
+// executed and pruned that block, or confirmed it when it restored the snapshot of that height.
 func reportsBlock(responses peersync.StatusResponses, peerKey protocol.PublicKey, height uint64) bool {
 	return slices.ContainsFunc(responses, func(response peersync.StatusResponse) bool {
 		return response.PublicKey == peerKey && response.FirstHeight <= height+1 && height <= response.Height

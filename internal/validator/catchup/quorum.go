@@ -54,9 +54,10 @@ func (s QuorumStatus) isSynchronized(response peersync.StatusResponse) bool {
 	return s.isNotAhead(response) && response.Height > 0 && response.Height+maxLag >= s.Height
 }
 
-// isTipProvisional reports whether IsAtTip depends on a validator that may have lost its data. A progressing peer has
-// passed its own signing policy. The local validator counts so that one Byzantine peer cannot keep it fenced, unless
-// it has enough power to be the only common member of two quorums.
+// isTipProvisional reports whether IsAtTip depends on a validator that may have lost its data. Only progressing peers are
+// known to have their data, because each has passed its own signing policy. The local validator counts too, since one
+// Byzantine peer could otherwise keep it fenced. The exception is a local validator with more than a third of the
+// voting power: it can be the only common member of two quorums, so its tip is always provisional.
 func (s QuorumStatus) isTipProvisional() bool {
 	isCounted := func(response peersync.StatusResponse) bool {
 		return response.PublicKey == s.localKey || (response.IsProgressing && s.isNotAhead(response))
@@ -78,8 +79,8 @@ func (s QuorumStatus) includesHonestPeer(isCounted func(peersync.StatusResponse)
 	return 3*peerCount > len(s.Peers)
 }
 
-// IsKeyRecorded reports whether those quorums have recorded a signing state of the local key. No
-// state that is created later can then pass as its first.
+// IsKeyRecorded reports whether quorums of the next two heights' validators have recorded a signing state of the local
+// key. A signing state that is created later can then not pass as the first one of that key.
 func (s QuorumStatus) IsKeyRecorded() bool {
 	return s.hasQuorums(func(response peersync.StatusResponse) bool { return response.RequesterStateID != protocol.Hash{} })
 }

@@ -1,10 +1,3 @@
-// Package catchup brings a validator to its ledger's tip, by block sync or from a snapshot, and
-// decides from peers' answers when it is there.
-//
-// No claim of a peer is trusted. A height counts as proven only once the validator has verified
-// its commit and holds its state, so a peer that reports a false height can only exclude itself
-// from the quorum. Retired keys can sign a false chain, so every download is also confirmed, by the
-// rule of package trust, before any of it is stored, unless a SetLease shows that no key can have leaked.
 package catchup
 
 import (

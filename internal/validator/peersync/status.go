@@ -1,8 +1,3 @@
-// Package peersync is the protocol with which validators learn each other's tips and download what
-// they lack: committed blocks, validator set changes, snapshots and events.
-//
-// It runs over the authenticated peer mesh, so an answer is attributable to a key and is newer than
-// its request. Its contents are untrusted: the caller verifies everything that it downloads.
 package peersync
 
 import (
