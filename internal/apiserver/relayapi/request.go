@@ -2,12 +2,14 @@ package relayapi
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"time"
 
 	"connectrpc.com/connect"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
 	"github.com/proofrelay/proofrelay/internal/apiserver/apilimits"
 	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi/senders"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -55,8 +57,21 @@ type Offer struct {
 	SourceHeight uint64
 }
 
-// ParseOffers validates the offers of an OfferRelay request.
-func ParseOffers(request *proofrelayv1.OfferRelayRequest) ([]Offer, error) {
+// AdmitOffers validates an OfferRelay request, and returns its sender and its offers. It delays a sender that keeps
+// offering while it is unresponsive.
+func AdmitOffers(ctx context.Context, request *proofrelayv1.OfferRelayRequest) (*senders.Sender, []Offer, error) {
+	offers, err := parseOffers(request)
+	if err != nil {
+		return nil, nil, err
+	}
+	sender := GetSender(ctx)
+	if err := sender.ThrottleOffer(ctx); err != nil {
+		return nil, nil, admission.NewRetryError(err, FullPoolRetryDelay)
+	}
+	return sender, offers, nil
+}
+
+func parseOffers(request *proofrelayv1.OfferRelayRequest) ([]Offer, error) {
 	if err := CheckLength("offers", len(request.GetOffers()), apilimits.MaxRelayListLength); err != nil {
 		return nil, err
 	}

@@ -8,7 +8,6 @@ import (
 	"connectrpc.com/connect"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
-	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
 	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi"
 	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi/senders"
 	"github.com/proofrelay/proofrelay/internal/poll"
@@ -20,13 +19,9 @@ const maxInconclusiveDelay = 2 * time.Second
 
 // OfferRelay implements RelayService.
 func (p *Proxy) OfferRelay(ctx context.Context, request *connect.Request[proofrelayv1.OfferRelayRequest]) (*connect.Response[proofrelayv1.OfferRelayResponse], error) {
-	offers, err := relayapi.ParseOffers(request.Msg)
+	sender, offers, err := relayapi.AdmitOffers(ctx, request.Msg)
 	if err != nil {
 		return nil, err
-	}
-	sender := relayapi.GetSender(ctx)
-	if err := sender.ThrottleOffer(ctx); err != nil {
-		return nil, admission.NewRetryError(err, relayapi.FullPoolRetryDelay)
 	}
 	if err := p.repeatStaleItems(ctx, offers); err != nil {
 		return nil, err

@@ -7,7 +7,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
-	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
 	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi"
 	"github.com/proofrelay/proofrelay/internal/validator/relaypool"
 )
@@ -15,13 +14,9 @@ import (
 // OfferRelay implements RelayService.
 func (s *service) OfferRelay(ctx context.Context, request *connect.Request[proofrelayv1.OfferRelayRequest]) (*connect.Response[proofrelayv1.OfferRelayResponse], error) {
 	s.pool.RecordIngress(proto.Size(request.Msg))
-	offers, err := relayapi.ParseOffers(request.Msg)
+	sender, offers, err := relayapi.AdmitOffers(ctx, request.Msg)
 	if err != nil {
 		return nil, err
-	}
-	sender := relayapi.GetSender(ctx)
-	if err := sender.ThrottleOffer(ctx); err != nil {
-		return nil, admission.NewRetryError(err, relayapi.FullPoolRetryDelay)
 	}
 	answers, err := s.pool.AnswerOffers(sender, offers)
 	if err != nil {
