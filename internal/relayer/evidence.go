@@ -38,8 +38,16 @@ type watchedHeader struct {
 	isReported bool
 }
 
-// forkDetector compares the headers that the host's light client has accepted with those that the
-// counterparty's validators serve, and submits each conflict as evidence. It verifies signatures
+// forkDetector finds a header that the host's light client has accepted although it is not in the counterparty's chain,
+// and submits the conflict as evidence, which freezes that light client. It looks in three places:
+//
+//   - Each check reads the host's new blocks, and compares their headers with those that the counterparty's validators
+//     serve (this file).
+//   - Each check also compares the host's state, which has the light client's roots and the receipts, with the
+//     counterparty. That finds a fork that happened while no relayer watched (fork_search.go, fork_proofs.go).
+//   - A slow scan reads all retained blocks, because newer roots may have displaced a forged one (history_scan.go).
+//
+// One endpoint's listing can only prompt a full check, and never raises an alarm by itself. Signatures are verified
 // only when two block hashes differ.
 type forkDetector struct {
 	host   *observer.Observer

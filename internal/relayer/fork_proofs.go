@@ -13,11 +13,13 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// From protocol version 4, a fork check takes nobody's word, because the host proves its light client's roots. At any
-// version it proves its receipts, of which a non-existence proof names the next, so none can be hidden.
+// This file checks the host's state for a fork by proofs. From protocol version 4, the host proves the roots of its
+// light client. At any version it proves its receipts. A non-existence proof names the next key, so the receipts can be
+// enumerated, and an endpoint cannot hide one.
 //
-// A receipt contradicts the source only in a state at least as new as the root that proved its batch. The host's
-// proven light client bounds that root's height, so a lagging endpoint can delay a check, but not cause an alarm.
+// A receipt shows a fork if the source never sent its batch. That can be judged only from a state of the source that is
+// at least as new as the root that proved the batch. The host's proven light client bounds the height of that root, so
+// a lagging endpoint can delay a check, but cannot cause an alarm.
 
 // errLagging means that a proof is too old to decide a check.
 var errLagging = errors.New("a proven state is older than the evidence to compare")

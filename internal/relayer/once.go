@@ -77,9 +77,11 @@ func waitForCompletion(ctx context.Context, pools [2]*upstream.Pool, detectors [
 	return cmp.Or(context.Cause(ctx), unsettledErr)
 }
 
-// waitForSettlement returns false once source proves that no batch below endIndexes is left, and true once some are
-// left that are proven to be held. A listing never suffices, because any number of gateways can forward one validator's.
-// The listings only postpone the result while part of a held batch can be settled, which no state proof shows.
+// waitForSettlement returns false once source proves that no batch below endIndexes is left. It returns true once some
+// are left, and holdVerifier has proven that they are held.
+//
+// Listings never decide the result, because any number of gateways can forward the false listing of one validator. They
+// only postpone a result of true while part of a held batch can still be settled, which no state proof shows.
 func waitForSettlement(
 	ctx context.Context, source *upstream.Pool, destination *chunkSender, endIndexes map[uint64]uint64, destinationHeight uint64,
 ) (hasUnsettled bool) {

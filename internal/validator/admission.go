@@ -32,7 +32,8 @@ func (n *node) admitSigner(quorum catchup.QuorumStatus) (bool, error) {
 	if quorum.Height == 0 && n.clock.Now().Before(n.genesis.Schedule.GenesisTime) {
 		return false, nil
 	}
-	// The announcement is this late so that a data directory that never met a quorum may be discarded.
+	// Peers record the first state that a key announces. Announcing it only now, when a quorum has answered, lets the
+	// operator discard a data directory that never reached one.
 	n.monitor.AnnounceSigningState(n.signer.StateID())
 	if !quorum.IsKeyRecorded() {
 		return false, nil

@@ -87,12 +87,14 @@ func (h *healthTracker) findFailure() error {
 		return fmt.Errorf("voting power %d of %d confirms height %d as the tip, expected more than two thirds",
 			h.latest.confirmingPower, h.latest.validators.TotalPower(), h.latest.height)
 	}
-	// The first age survives a restart, and the second one a correction of clocks that were ahead.
+	// blockAge stays correct across a restart of this process. The time since advancedAt stays correct if the latest
+	// block was stamped by clocks that were ahead.
 	if age := max(h.latest.blockAge, h.latest.time.Sub(h.advancedAt)); age > h.stallTimeout {
 		return fmt.Errorf("the ledger is halted: no block has followed height %d for %s",
 			h.latest.height, age.Round(time.Second))
 	}
-	// Block sync keeps the height of a validator current even if it cannot vote. Gossip can replace connections.
+	// A current height does not show that the validator can vote, because block sync also advances it. Missing
+	// connections do not show the opposite, because gossip can relay the votes. So both must fail.
 	if h.latest.time.Sub(h.votingAt) > confirmationLifetime && h.latest.time.Sub(h.decidedAt) > h.stallTimeout {
 		return fmt.Errorf("voting power %d of %d is connected by consensus_address, expected more than two thirds",
 			h.latest.connectedPower, h.latest.validators.TotalPower())

@@ -103,7 +103,7 @@ func (n *node) loadIdentity() error {
 	if n.genesis, err = document.GetView(n.config.LedgerID); err != nil {
 		return err
 	}
-	// One lost slot is no halt.
+	// The extra interval keeps a single missed slot from counting as a halt.
 	n.health.stallTimeout = n.genesis.Schedule.BlockInterval + n.getStallTimeout()
 	n.key, err = keyfile.Read(n.config.KeyFile, keyfile.NewPassphraseSource(n.config.PassphraseFile).Get)
 	return err

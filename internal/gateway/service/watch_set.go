@@ -74,8 +74,10 @@ func (g *Gateway) checkWatches(watches []*Watch) {
 	toleratesLag := g.capacity.IsSaturated()
 	hasLostRoute := g.hasLostRoute(lagErrors)
 	for _, w := range watches {
-		// A wallet that expects evidence asks others once it gets none. If the ledger is down, they are no better, and this
-		// watch pushes the result without a further request. But one that has backed off asks them only rarely.
+		// A watch that sends evidence is kept through a lag too, because its wallet asks other gateways by itself when
+		// the evidence stops. If the ledger is down, those are no better, and this watch will push the result without a
+		// further request. The watch ends if only this gateway lags, since a wallet that has backed off asks others
+		// rarely.
 		w.applyStep(func() error {
 			err := w.checkProgress(getLagError, toleratesLag || (w.explanation != nil && !hasLostRoute))
 			if err == nil {
@@ -86,9 +88,10 @@ func (g *Gateway) checkWatches(watches []*Watch) {
 	}
 }
 
-// hasLostRoute reports whether the gateway lags by its own fault: on both ledgers, neither of which reports a halt, or on
-// one of which all confirming operators have two later blocks. They may get the first block after a halt a moment
-// earlier, which must not move every waiting wallet. lagErrors has an entry for each ledger.
+// hasLostRoute reports whether the gateway lags by its own fault. lagErrors has an entry for each ledger. That is so if
+// it lags on both ledgers and neither is halted, or if it lags on one of which all confirming operators have at least
+// two later blocks. One later block is not enough: those operators may get the first block after a halt a moment
+// earlier, and that must not end the watch of every waiting wallet.
 func (g *Gateway) hasLostRoute(lagErrors [2]error) bool {
 	var confirmations []*trust.Confirmation
 	if g.Operator != nil {

@@ -85,9 +85,10 @@ func (p *SigningPolicy) EvaluateObservation(observation Observation) (SigningDec
 
 func (p *SigningPolicy) selectDecision(observation Observation) SigningDecision {
 	local := p.signer.Position()
-	// Peers' records veto a state that the operator has initialized by mistake, after the loss of an earlier one.
-	// After its first height the key has had more occasions to sign, and its peers more to lose their records, so a
-	// single contradiction counts. At the first height that would let one Byzantine peer prevent a ledger's start.
+	// The operator may have initialized this state by mistake, after the loss of an earlier one. The peers' records of
+	// the key's first state reveal that. After the key's first height, a single peer that names another state is enough
+	// to refuse it, because the key has had more occasions to sign and other peers may have lost their records. At the
+	// first height a quorum decides instead, since one Byzantine peer could otherwise prevent the ledger's start.
 	isFirstState := observation.IsFirstState && (observation.IsFirstHeight || !p.hasOtherState)
 	isUsable := !p.signer.IsMissing() && (local != Position{} || isFirstState) && !p.latestVote.IsAfter(local)
 	switch {

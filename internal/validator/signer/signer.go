@@ -1,14 +1,3 @@
-// Package signer signs a validator's consensus messages and decides when a returning validator may
-// sign again.
-//
-// Invariants:
-//   - Signed positions strictly increase. The only exception is the latest message, which may be
-//     requested again and then gets its original timestamp and signature.
-//   - A signature leaves the package only after its position is synced to disk.
-//   - The file also holds the latest precommit for a block, so the lock survives the loss of any other file.
-//   - The file alone is not trusted after a start, because it may be an old copy. The caller runs
-//     the consensus engine only after SigningPolicy has admitted the signer.
-//   - A missing file never means that the key is new. Only Initialize states that.
 package signer
 
 import (
