@@ -67,14 +67,69 @@ linters:
           deny:
             - { pkg: github.com/proofrelay/proofrelay/client, desc: it is a higher layer }
             - { pkg: github.com/proofrelay/proofrelay/payout, desc: it is a higher layer }
+            - { pkg: github.com/proofrelay/proofrelay/internal/sdk, desc: it is a higher layer }
             - { pkg: github.com/proofrelay/proofrelay/internal/gateway, desc: it is a higher layer }
             - { pkg: github.com/proofrelay/proofrelay/internal/relayer, desc: it is a higher layer }
+        below-client:
+          files:
+            - "**/internal/{explorer,gateway,migrate,relayer,sdk,statusreport}/**"
+            - "**/internal/genesis/networkfile/**"
+            - "!$test"
+          deny:
+            - { pkg: github.com/proofrelay/proofrelay/client, desc: import the packages of internal/sdk instead }
+            - { pkg: github.com/proofrelay/proofrelay/payout$, desc: it is a higher layer }
+        sdk-without-network:
+          list-mode: lax
+          files:
+            - "**/internal/sdk/{keyderive,netconfig,sdkerr,txstatus}/**"
+            - "!$test"
+          allow:
+            - github.com/proofrelay/proofrelay/internal/sdk/sdkerr
+          deny:
+            - { pkg: github.com/proofrelay/proofrelay/internal/sdk/, desc: it is the same or a higher layer of the SDK }
+            - { pkg: net, desc: these packages send no request }
+        sdk-endpoints:
+          list-mode: lax
+          files:
+            - "**/internal/sdk/{remote,transport}/**"
+            - "!$test"
+          allow:
+            - github.com/proofrelay/proofrelay/internal/sdk/netconfig
+            - github.com/proofrelay/proofrelay/internal/sdk/sdkerr
+            - github.com/proofrelay/proofrelay/internal/sdk/transport
+          deny:
+            - { pkg: github.com/proofrelay/proofrelay/internal/sdk/, desc: it is the same or a higher layer of the SDK }
+        sdk-reads:
+          list-mode: lax
+          files:
+            - "**/internal/sdk/chain/**"
+            - "!$test"
+          allow:
+            - github.com/proofrelay/proofrelay/internal/sdk/netconfig
+            - github.com/proofrelay/proofrelay/internal/sdk/remote
+            - github.com/proofrelay/proofrelay/internal/sdk/sdkerr
+            - github.com/proofrelay/proofrelay/internal/sdk/txstatus
+          deny:
+            - { pkg: github.com/proofrelay/proofrelay/internal/sdk/, desc: it is the same or a higher layer of the SDK }
+        sdk-transactions:
+          list-mode: lax
+          files:
+            - "**/internal/sdk/{txbuild,txquery}/**"
+            - "!$test"
+          allow:
+            - github.com/proofrelay/proofrelay/internal/sdk/chain
+            - github.com/proofrelay/proofrelay/internal/sdk/netconfig
+            - github.com/proofrelay/proofrelay/internal/sdk/remote
+            - github.com/proofrelay/proofrelay/internal/sdk/sdkerr
+            - github.com/proofrelay/proofrelay/internal/sdk/txstatus
+          deny:
+            - { pkg: github.com/proofrelay/proofrelay/internal/sdk/, desc: it is the same or a higher layer of the SDK }
         outside-validator:
           files:
             - "**/{client,payout}/**"
             - "**/internal/{alloctest,blocktime,bootclock,cometconvert,decimal,editdistance,genesis,hashindex,migrate,parallel,poll,statement,trust,waitrule}/**"
             - "!**/internal/genesis/{launch,spec}/**"
-            - "**/internal/{apiserver,archive,audit,batchverify,endpoints,eventlog,explorer,fileio,gateway,gctuner,keyfile,proofbuilder,relayer,telemetry}/**"
+            - "**/internal/{apiserver,archive,audit,batchverify,endpoints,eventlog,explorer,fileio,gateway,gctuner,keyfile,proofbuilder,relayer,sdk,telemetry}/**"
             - "!**/relayertest/**"
             - "!$test"
           deny:

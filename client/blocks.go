@@ -60,7 +60,7 @@ func (l *Ledger) GetFirstGaplessHeight(ctx context.Context) (uint64, error) {
 //	func (b *Block) Height() uint64
 type Block = chain.Block
 
-// FollowEvents yields every finalized block from FirstHeight on, each verified to hold all its
+// FollowEvents yields every finalized block from firstHeight on, each verified to hold all its
 // events of the given kinds. It waits through stalls and outages, also while no archive serves the next block. It
 // ends only with an error: that of ctx, ErrHistoryPruned at a gap from before protocol version 4, or
 // lightclient.ErrUntrustedValidators, lightclient.ErrWrongNetwork or ErrNetworkFileOutdated if the network file
@@ -71,7 +71,7 @@ func (l *Ledger) FollowEvents(
 	return l.inner.FollowEvents(ctx, firstHeight, kinds...)
 }
 
-// ReadEvents is FollowEvents for the finalized blocks up to LastHeight. An outage ends it with ErrUnavailable, and
+// ReadEvents is FollowEvents for the finalized blocks up to lastHeight. An outage ends it with ErrUnavailable, and
 // a block that nobody serves with ErrArchiveUnavailable.
 func (l *Ledger) ReadEvents(
 	ctx context.Context, firstHeight, lastHeight uint64, kinds ...protocol.EventKind,
@@ -106,7 +106,7 @@ func (l *Ledger) FindOldestHeight(ctx context.Context) (uint64, error) {
 	return l.inner.FindOldestHeight(ctx)
 }
 
-// FindGap returns the gap that starts at FirstHeight. It fails with ErrUnavailable if an endpoint or a mirror that may have
+// FindGap returns the gap that starts at firstHeight. It fails with ErrUnavailable if an endpoint or a mirror that may have
 // one of its blocks fails, so a caller may skip the gap permanently. No block of protocol version 4 is in a gap.
 func (l *Ledger) FindGap(ctx context.Context, firstHeight uint64) (Gap, error) {
 	return l.inner.FindGap(ctx, firstHeight)

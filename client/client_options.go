@@ -46,7 +46,7 @@ func WithTransportWrapper(wrap func(http.RoundTripper) http.RoundTripper) Option
 	return remote.WithTransportWrapper(wrap)
 }
 
-// WithHTTPClient sends all requests with HttpClient, and closes only its WebSockets. It overrides
+// WithHTTPClient sends all requests with httpClient, and closes only its WebSockets. It overrides
 // WithDialer, WithTLSConfig, WithTransportWrapper and certificate_authority_file. NewHTTPClient returns a suitable one.
 func WithHTTPClient(httpClient *http.Client) Option {
 	return remote.WithHTTPClient(httpClient)

@@ -80,9 +80,9 @@ func (l *Ledger) VerifyHeader(ctx context.Context, endpoint *Endpoint, encoded [
 	return l.inner.VerifyHeader(ctx, endpoint.unwrap(), encoded)
 }
 
-// GetEncodedBlocks returns 1 to MaxBlocks verified blocks from FirstHeight on, with all their events. It asks
+// GetEncodedBlocks returns 1 to maxBlocks verified blocks from firstHeight on, with all their events. It asks
 // preferred first, unless that is nil. Every header has verified votes, so it reads no archive. If no endpoint serves
-// FirstHeight, its errors are those of ReadEvents.
+// firstHeight, its errors are those of ReadEvents.
 func (l *Ledger) GetEncodedBlocks(ctx context.Context, preferred *Endpoint, firstHeight uint64, maxBlocks int) ([]*EncodedBlock, error) {
 	return l.inner.GetEncodedBlocks(ctx, preferred.unwrap(), firstHeight, maxBlocks)
 }

@@ -136,7 +136,7 @@ func (l *Ledger) GetCombinedStatement(
 	return accounting.GetCombinedStatement(ctx, l.inner, addresses, request)
 }
 
-// GetPastBalances returns the balances of distinct addresses after the block at LastHeight or, if that is 0, after the last
+// GetPastBalances returns the balances of distinct addresses after the block at lastHeight or, if that is 0, after the last
 // block before endTime. It proves them from the next balance snapshot or the current balances, and every block between.
 func (l *Ledger) GetPastBalances(ctx context.Context, addresses []protocol.Address, lastHeight uint64, endTime time.Time) ([]Balances, error) {
 	return accounting.GetPastBalances(ctx, l.inner, addresses, lastHeight, endTime)

@@ -57,7 +57,7 @@ func (r *sourceResolver) addTransactionIDs(ctx context.Context, batches []deposi
 	}
 }
 
-// getBlock returns nil if the block is not available. It also downloads later ones, up to LastHeight.
+// getBlock returns nil if the block is not available. It also downloads later ones, up to lastHeight.
 func (r *sourceResolver) getBlock(ctx context.Context, height, lastHeight uint64) *chain.EncodedBlock {
 	if len(r.blocks) > 0 {
 		if offset := height - r.blocks[0].Header.Height(); offset < uint64(len(r.blocks)) {

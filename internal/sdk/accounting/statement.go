@@ -169,7 +169,7 @@ func GetCombinedStatement(
 	return result, nil
 }
 
-// GetPastBalances returns the balances of distinct addresses after the block at LastHeight or, if that is 0, after the last
+// GetPastBalances returns the balances of distinct addresses after the block at lastHeight or, if that is 0, after the last
 // block before endTime. It proves them from the next balance snapshot or the current balances, and every block between.
 func GetPastBalances(ctx context.Context, l *chain.Ledger, addresses []protocol.Address, lastHeight uint64, endTime time.Time) ([]chain.Balances, error) {
 	result := &Statement{Completeness: CompletenessProven, ledger: l, addresses: slices.Clone(addresses)}

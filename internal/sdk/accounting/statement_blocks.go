@@ -40,7 +40,7 @@ type heightPage struct {
 	isLast  bool
 }
 
-// downloadNextBlocks advances nextHeight, past LastHeight if no block remains.
+// downloadNextBlocks advances nextHeight, past lastHeight if no block remains.
 func (s *blockSelector) downloadNextBlocks(ctx context.Context) (blocks []*chain.EncodedBlock, err error) {
 	if s.usesIndexes && len(s.page.heights) == 0 && !s.page.isLast {
 		queryPage := func() (err error) {

@@ -82,7 +82,7 @@ func (s *Statement) resolveRange(ctx context.Context, selected statement.Range) 
 	return nil
 }
 
-// findHeightByTime returns the lowest height up to LastHeight that is not before instant, or LastHeight+1.
+// findHeightByTime returns the lowest height up to lastHeight that is not before instant, or lastHeight+1.
 func (s *Statement) findHeightByTime(ctx context.Context, instant time.Time, lastHeight uint64) (uint64, error) {
 	// A pruned block is searched as if it were before instant, which matters only if it precedes the result.
 	prunedErrors := make(map[uint64]error)

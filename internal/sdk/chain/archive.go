@@ -16,7 +16,7 @@ const archivedHeaderTimeout = 10 * time.Second
 // OpenArchive returns the archive of this ledger at location, a URL or the path of a directory. It uses the network's
 // certificate authority.
 func (l *Ledger) OpenArchive(location string) (archive.Source, error) {
-	return archive.ParseSource(location, l.Connections.HttpClient)
+	return archive.ParseSource(location, l.Connections.HTTPClient)
 }
 
 // ListArchiveSources returns the archives of the network file, and then those of its gateways and validators.

@@ -44,7 +44,7 @@ func (b Balances) GetAmount(denom string) protocol.Amount {
 }
 
 // provenBalances is one endpoint's answer to GetBalances.
-type provenBalances = latestAnswer[[]lightclient.Balance]
+type provenBalances = LatestAnswer[[]lightclient.Balance]
 
 // GetBalances returns the verified balances of address at the highest height that a quorum reports or, after
 // a wait at a gateway, at the latest block that is due.
@@ -111,23 +111,24 @@ func (l *Ledger) GetManyBalances(ctx context.Context, addresses []protocol.Addre
 	return snapshot.Balances, nil
 }
 
-// balanceSnapshot has the balances of a list of addresses under one header, and optionally their proofs.
-type balanceSnapshot struct {
+// BalanceSnapshot has the balances of a list of addresses under one header, and optionally their proofs.
+type BalanceSnapshot struct {
 	Header   *lightclient.Header
 	Balances []Balances
 	Proofs   [][]byte
 }
 
-func (l *Ledger) QueryBalanceSnapshot(ctx context.Context, addresses []protocol.Address, keepsProofs bool) (*balanceSnapshot, error) {
+// QueryBalanceSnapshot returns the verified balances of addresses, which must not be empty, under one header.
+func (l *Ledger) QueryBalanceSnapshot(ctx context.Context, addresses []protocol.Address, keepsProofs bool) (*BalanceSnapshot, error) {
 	tip, err := queryLatest(ctx, l, l.requestTip)
 	if err != nil {
 		return nil, err
 	}
 	// Only the endpoint that chose a height keeps its state, so an attempt gets all pages from one endpoint.
-	query := endpoints.Request[*remote.Endpoint, *balanceSnapshot]{
+	query := endpoints.Request[*remote.Endpoint, *BalanceSnapshot]{
 		Timing:    endpoints.Timing{HedgeDelay: remote.HedgeDelay, Size: len(addresses) * balanceProofSize / balanceDownloadCount},
 		Preferred: tip.endpoint,
-		Send: func(ctx context.Context, endpoint *remote.Endpoint) (*balanceSnapshot, error) {
+		Send: func(ctx context.Context, endpoint *remote.Endpoint) (*BalanceSnapshot, error) {
 			return l.downloadBalances(ctx, endpoint, tip.Header.Height(), addresses, keepsProofs)
 		},
 	}
@@ -138,7 +139,7 @@ func (l *Ledger) QueryBalanceSnapshot(ctx context.Context, addresses []protocol.
 
 func (l *Ledger) downloadBalances(
 	ctx context.Context, endpoint *remote.Endpoint, minimumHeight uint64, addresses []protocol.Address, keepsProofs bool,
-) (*balanceSnapshot, error) {
+) (*BalanceSnapshot, error) {
 	first, err := downloadBalanceProofs(ctx, endpoint, 0, addresses[:1])
 	if err != nil {
 		return nil, err
@@ -150,7 +151,7 @@ func (l *Ledger) downloadBalances(
 	if header.Height() < minimumHeight {
 		return nil, fmt.Errorf("balances are of height %d, expected at least %d", header.Height(), minimumHeight)
 	}
-	snapshot := &balanceSnapshot{Header: header, Balances: make([]Balances, len(addresses))}
+	snapshot := &BalanceSnapshot{Header: header, Balances: make([]Balances, len(addresses))}
 	if keepsProofs {
 		snapshot.Proofs = make([][]byte, len(addresses))
 	}

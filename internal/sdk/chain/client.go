@@ -13,7 +13,7 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// Client reaches both ledgers of a network.
+// Client holds both ledgers of a network, which share its connections.
 type Client struct {
 	ledgers     [2]*Ledger
 	connections *remote.Connections
@@ -22,7 +22,7 @@ type Client struct {
 	operatorIndexes map[protocol.PublicKey]int
 }
 
-// Ledger reaches one ledger.
+// Ledger reads verified data of one ledger from the endpoints of its Group.
 type Ledger struct {
 	*remote.Group
 	client       *Client

@@ -7,7 +7,7 @@
 //
 // Invariants:
 //   - A result rests on a header that passed both steps, or on a block hash that an anchor proves (see history.go). The
-//     exceptions say so: SigningTip, VerifyHeaderForRelay, and the methods that return a quorum's claim.
+//     exceptions say so: SigningTip, VerifyHeaderSignatures, VerifyHeaderForRelay, and the methods that return a quorum's claim.
 //   - A proof does not show that its height is recent, so a read of the latest state takes the highest answer of a quorum.
 //     That is never below a header that the Ledger had verified before the call.
 //   - A block with events is checked against the header's list of all its events, so an endpoint cannot omit one.

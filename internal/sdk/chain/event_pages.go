@@ -43,9 +43,9 @@ type PageQuery struct {
 	isOutlined bool
 }
 
-// GetEncodedBlocks returns 1 to MaxBlocks verified blocks from FirstHeight on, with all their events. It asks
+// GetEncodedBlocks returns 1 to maxBlocks verified blocks from firstHeight on, with all their events. It asks
 // preferred first, unless that is nil. Every header has verified votes, so it reads no archive. If no endpoint serves
-// FirstHeight, its errors are those of ReadEvents.
+// firstHeight, its errors are those of ReadEvents.
 func (l *Ledger) GetEncodedBlocks(
 	ctx context.Context, preferred *remote.Endpoint, firstHeight uint64, maxBlocks int,
 ) ([]*EncodedBlock, error) {
@@ -214,7 +214,7 @@ func (l *Ledger) confirmPage(ctx context.Context, endpoint *remote.Endpoint, blo
 	return nil
 }
 
-// DownloadFinalizedBlocks returns 1 to MaxBlocks blocks from FirstHeight on, which is known to be finalized.
+// DownloadFinalizedBlocks returns 1 to maxBlocks blocks from firstHeight on, which is known to be finalized.
 func (l *Ledger) DownloadFinalizedBlocks(
 	ctx context.Context, firstHeight, maxBlocks uint64, kinds []protocol.EventKind,
 ) (blocks []*EncodedBlock, err error) {

@@ -30,7 +30,7 @@ type Block struct {
 // Height returns the block's height.
 func (b *Block) Height() uint64 { return b.Header.Height() }
 
-// FollowEvents yields every finalized block from FirstHeight on, each verified to hold all its
+// FollowEvents yields every finalized block from firstHeight on, each verified to hold all its
 // events of the given kinds. It waits through stalls and outages, also while no archive serves the next block. It
 // ends only with an error: that of ctx, ErrHistoryPruned at a gap from before protocol version 4, or
 // lightclient.ErrUntrustedValidators, lightclient.ErrWrongNetwork or ErrNetworkFileOutdated if the network file
@@ -41,7 +41,7 @@ func (l *Ledger) FollowEvents(
 	return l.StreamEvents(ctx, firstHeight, StreamEnd{LastHeight: math.MaxUint64}, kinds)
 }
 
-// ReadEvents is FollowEvents for the finalized blocks up to LastHeight. An outage ends it with ErrUnavailable, and
+// ReadEvents is FollowEvents for the finalized blocks up to lastHeight. An outage ends it with ErrUnavailable, and
 // a block that nobody serves with ErrArchiveUnavailable.
 func (l *Ledger) ReadEvents(
 	ctx context.Context, firstHeight, lastHeight uint64, kinds ...protocol.EventKind,
@@ -62,6 +62,7 @@ type StreamEnd struct {
 	isFinalized bool
 }
 
+// StreamEvents yields the blocks from firstHeight on, with their events of kinds, until end or an error ends the stream.
 func (l *Ledger) StreamEvents(
 	ctx context.Context, firstHeight uint64, end StreamEnd, kinds []protocol.EventKind,
 ) iter.Seq2[*Block, error] {

@@ -85,7 +85,7 @@ func (l *Ledger) FetchAnchor(ctx context.Context, height uint64) (*ProvenAnchor,
 	}
 	anchor.Anchor, err = archive.BuildAnchor(func(key []byte) (*lightclient.Header, []byte, error) {
 		requestEntry := l.newStateEntryRequest(key)
-		entry, err := remote.QueryAny(ctx, l.Group, remote.SmallRequestTiming, func(ctx context.Context, endpoint *remote.Endpoint) (latestAnswer[provenValue], error) {
+		entry, err := remote.QueryAny(ctx, l.Group, remote.SmallRequestTiming, func(ctx context.Context, endpoint *remote.Endpoint) (LatestAnswer[ProvenValue], error) {
 			answer, err := requestEntry(ctx, endpoint)
 			switch {
 			case err != nil:

@@ -17,9 +17,9 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// latestAnswer is a value that one endpoint proved under its latest header. The header's signatures are
+// LatestAnswer is a value that one endpoint proved under its latest header. The header's signatures are
 // valid, but it is not yet confirmed.
-type latestAnswer[T any] struct {
+type LatestAnswer[T any] struct {
 	endpoint *remote.Endpoint
 	Header   *lightclient.Header
 	Value    T
@@ -33,7 +33,8 @@ type latestAnswer[T any] struct {
 	feeClass protocol.FeeClass
 }
 
-func (a latestAnswer[T]) GetHeight() uint64 {
+// GetHeight returns the height of the header or, without one, the height that operators have signed.
+func (a LatestAnswer[T]) GetHeight() uint64 {
 	if a.Header == nil {
 		return a.claimedHeight
 	}
@@ -41,22 +42,22 @@ func (a latestAnswer[T]) GetHeight() uint64 {
 }
 
 // newLatestAnswer checks the signatures of the header with which endpoint answered a request sent at
-// RequestTime. The header also is the endpoint's claim about the current set, so the answers of a quorum
+// requestTime. The header also is the endpoint's claim about the current set, so the answers of a quorum
 // usually confirm each other without another request.
 func newLatestAnswer[T any](
 	ctx context.Context, l *Ledger, endpoint *remote.Endpoint, requestTime bootclock.Time, encoded []byte,
-) (latestAnswer[T], error) {
+) (LatestAnswer[T], error) {
 	header, err := l.VerifyHeaderSignatures(ctx, endpoint, encoded)
 	if err == nil {
 		l.Tracker.RecordClaim(endpoint.Party, trust.NewClaim(header, requestTime))
 	}
-	return latestAnswer[T]{endpoint: endpoint, Header: header}, err
+	return LatestAnswer[T]{endpoint: endpoint, Header: header}, err
 }
 
 // queryLatest returns the highest answer of a quorum. A proof shows that an answer was true at its
 // height, but not that the height is recent. The result is never below a header that the client
 // verified before the call, so a balance reflects every transfer that the caller has seen.
-func queryLatest[T any](ctx context.Context, l *Ledger, send remote.Request[latestAnswer[T]]) (latestAnswer[T], error) {
+func queryLatest[T any](ctx context.Context, l *Ledger, send remote.Request[LatestAnswer[T]]) (LatestAnswer[T], error) {
 	minimumHeight := max(l.Tracker.GetVerifiedHeight(), 1)
 	latest, err := queryHighest(ctx, l, minimumHeight, send)
 	if err != nil || (latest.Header != nil &&
@@ -64,7 +65,7 @@ func queryLatest[T any](ctx context.Context, l *Ledger, send remote.Request[late
 		return latest, err
 	}
 	// Confirming each answer by itself turns a forged one into a failure of its endpoint.
-	sendAndConfirm := func(ctx context.Context, endpoint *remote.Endpoint) (latestAnswer[T], error) {
+	sendAndConfirm := func(ctx context.Context, endpoint *remote.Endpoint) (LatestAnswer[T], error) {
 		answer, err := send(ctx, endpoint)
 		if err == nil {
 			err = l.ConfirmHeader(ctx, endpoint, answer.Header, GetReuseCutoff())
@@ -82,10 +83,10 @@ func queryLatest[T any](ctx context.Context, l *Ledger, send remote.Request[late
 
 // queryHighest returns the zero answer if none reaches minimumHeight.
 func queryHighest[T any](
-	ctx context.Context, l *Ledger, minimumHeight uint64, send remote.Request[latestAnswer[T]],
-) (latestAnswer[T], error) {
-	var highest latestAnswer[T]
-	err := remote.QueryQuorum(ctx, l.Group, remote.AwaitQuorum, send, func(answer latestAnswer[T]) remote.QuorumAction {
+	ctx context.Context, l *Ledger, minimumHeight uint64, send remote.Request[LatestAnswer[T]],
+) (LatestAnswer[T], error) {
+	var highest LatestAnswer[T]
+	err := remote.QueryQuorum(ctx, l.Group, remote.AwaitQuorum, send, func(answer LatestAnswer[T]) remote.QuorumAction {
 		if answer.Header.Height() >= minimumHeight {
 			highest = answer
 			minimumHeight = answer.Header.Height() + 1
@@ -96,7 +97,7 @@ func queryHighest[T any](
 		return remote.AwaitQuorum
 	})
 	if err != nil {
-		return latestAnswer[T]{}, err
+		return LatestAnswer[T]{}, err
 	}
 	return highest, nil
 }
@@ -104,14 +105,14 @@ func queryHighest[T any](
 // queryLatestAfterWait is queryLatest, but first asks only the gateway at which a wait has just ended. All wallets of
 // one block read their balances at once, and an overloaded gateway would refuse their new connections. So a late
 // answer starts the quorum query, but still counts.
-func queryLatestAfterWait[T any](ctx context.Context, l *Ledger, send remote.Request[latestAnswer[T]]) (latestAnswer[T], error) {
+func queryLatestAfterWait[T any](ctx context.Context, l *Ledger, send remote.Request[LatestAnswer[T]]) (LatestAnswer[T], error) {
 	watched := l.WatchedGateway.Swap(nil)
 	if watched == nil {
 		return queryLatest(ctx, l, send)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	queryQuorumOnce := sync.OnceValues(func() (latestAnswer[T], error) { return queryLatest(ctx, l, send) })
+	queryQuorumOnce := sync.OnceValues(func() (LatestAnswer[T], error) { return queryLatest(ctx, l, send) })
 	defer runqueue.AfterFunc(remote.FullGracePeriod, func() {
 		if _, err := queryQuorumOnce(); err == nil {
 			cancel()
@@ -127,8 +128,8 @@ func queryLatestAfterWait[T any](ctx context.Context, l *Ledger, send remote.Req
 // quorum, since the schedule rules out a newer one. With a wrong clock, the answer is still at least as high as what a
 // quorum claimed within ConfirmationLifetime.
 func queryDueBlock[T any](
-	ctx context.Context, l *Ledger, gateway *remote.Endpoint, send remote.Request[latestAnswer[T]],
-) (answer latestAnswer[T], err error) {
+	ctx context.Context, l *Ledger, gateway *remote.Endpoint, send remote.Request[LatestAnswer[T]],
+) (answer LatestAnswer[T], err error) {
 	confirmed, isConfirmed := l.Tracker.FindConfirmed(GetReuseCutoff())
 	if !isConfirmed {
 		return answer, endpoints.ErrSkipped

@@ -46,12 +46,12 @@ func UpgradeNetwork(ctx context.Context, network *netconfig.Network, options ...
 // queryNetworkID returns the ID in the latest headers of a quorum. Signatures alone would not do, because
 // another network can have the same validator keys and chain ID.
 func (l *Ledger) queryNetworkID(ctx context.Context) (networkID protocol.Hash, err error) {
-	send := func(ctx context.Context, endpoint *remote.Endpoint) (latestAnswer[struct{}], error) {
+	send := func(ctx context.Context, endpoint *remote.Endpoint) (LatestAnswer[struct{}], error) {
 		header, err := remote.DownloadHeader(ctx, endpoint, 0)
-		return latestAnswer[struct{}]{endpoint: endpoint, Header: header}, err
+		return LatestAnswer[struct{}]{endpoint: endpoint, Header: header}, err
 	}
 	tallies := make(map[protocol.Hash]trust.Tally)
-	err = remote.QueryQuorum(ctx, l.Group, remote.AwaitAll, send, func(answer latestAnswer[struct{}]) remote.QuorumAction {
+	err = remote.QueryQuorum(ctx, l.Group, remote.AwaitAll, send, func(answer LatestAnswer[struct{}]) remote.QuorumAction {
 		claimed := answer.Header.Trailer.NetworkID
 		tally := tallies[claimed]
 		tally.Add(answer.endpoint.Party)

@@ -38,7 +38,7 @@ func (l *Ledger) FindOldestHeight(ctx context.Context) (uint64, error) {
 	return gap.NextHeight, err
 }
 
-// FindGap returns the gap that starts at FirstHeight. It fails with ErrUnavailable if an endpoint or a mirror that may have
+// FindGap returns the gap that starts at firstHeight. It fails with ErrUnavailable if an endpoint or a mirror that may have
 // one of its blocks fails, so a caller may skip the gap permanently. No block of protocol version 4 is in a gap.
 func (l *Ledger) FindGap(ctx context.Context, firstHeight uint64) (Gap, error) {
 	return l.findGap(ctx, firstHeight, true)

@@ -22,7 +22,7 @@ const maxTipAge = 500 * time.Millisecond
 
 // SigningTip is a latest header with the parameters that it proves. One that serves only forSigning may instead have
 // no header, and the height and parameters for which a quorum of operators has signed.
-type SigningTip = latestAnswer[*protocol.LedgerParameters]
+type SigningTip = LatestAnswer[*protocol.LedgerParameters]
 
 // tipPurpose says which evidence a tip needs.
 type tipPurpose string

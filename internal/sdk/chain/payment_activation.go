@@ -54,7 +54,7 @@ func (l *Ledger) CheckSigningWithIDs(ctx context.Context) error {
 		return nil
 	}
 	l.needsUpgradeProof.Store(true)
-	getProof := sync.OnceValue(func() latestAnswer[provenValue] {
+	getProof := sync.OnceValue(func() LatestAnswer[ProvenValue] {
 		proof, _ := remote.QueryAny(ctx, l.Group, remote.SmallRequestTiming, l.newStateEntryRequest(protocol.BuildVersionKey())) // A quorum is asked next.
 		return proof
 	})

@@ -23,6 +23,7 @@ import (
 // challengeTimeout is how long a gateway may take to have a bare challenge answered, before a quorum is asked directly.
 const challengeTimeout = 3 * time.Second
 
+// VerifyTipConfirmations returns those of relayed that a pinned key signed without a challenge.
 func (l *Ledger) VerifyTipConfirmations(relayed []*trust.Confirmation) remote.OperatorConfirmations {
 	return l.verifyConfirmations(relayed, protocol.ComputeMerkleRoot(nil))
 }
@@ -97,6 +98,7 @@ type Challenge struct {
 	DrawTime bootclock.Time
 }
 
+// DrawChallenge returns a new random Challenge.
 func DrawChallenge() Challenge {
 	drawn := Challenge{Value: make([]byte, trust.ChallengeSize), DrawTime: bootclock.Now()}
 	_, _ = rand.Read(drawn.Value) // crypto/rand.Read never returns an error.
@@ -113,7 +115,7 @@ func ComputeReceiptRoot(receipt *proofrelayv1.SubmissionReceipt, leafHash protoc
 }
 
 // RecordReceipt records the claims in each confirmation of receipt that is valid for root, a batch with a challenge
-// of DrawTime. It reports whether their signers make a quorum with gateway.
+// of drawTime. It reports whether their signers make a quorum with gateway.
 func (l *Ledger) RecordReceipt(gateway *remote.Endpoint, receipt *proofrelayv1.SubmissionReceipt, root protocol.Hash, drawTime bootclock.Time) bool {
 	var signers trust.Tally
 	signers.Add(gateway.Party)

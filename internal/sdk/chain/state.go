@@ -20,8 +20,8 @@ type StateEntry struct {
 	Value []byte
 }
 
-// provenValue is a value with its membership proof. Both are nil for an absent key.
-type provenValue struct {
+// ProvenValue is a value with its membership proof. Both are nil for an absent key.
+type ProvenValue struct {
 	Encoded, Proof []byte
 	// absenceProof is set only by QueryStateEntry, for an absent key.
 	absenceProof []byte
@@ -59,22 +59,23 @@ func (l *Ledger) FindStateEntry(ctx context.Context, startKey []byte) ([]byte, S
 	return entry.Key, StateEntry{Height: latest.Header.Height(), Value: entry.Value}, nil
 }
 
-func (l *Ledger) QueryStateEntry(ctx context.Context, key []byte) (latestAnswer[provenValue], error) {
+// QueryStateEntry is GetStateEntry, but also returns the header and the proof.
+func (l *Ledger) QueryStateEntry(ctx context.Context, key []byte) (LatestAnswer[ProvenValue], error) {
 	return queryLatest(ctx, l, l.newStateEntryRequest(key))
 }
 
-func (l *Ledger) newStateEntryRequest(key []byte) remote.Request[latestAnswer[provenValue]] {
-	return func(ctx context.Context, endpoint *remote.Endpoint) (answer latestAnswer[provenValue], err error) {
+func (l *Ledger) newStateEntryRequest(key []byte) remote.Request[LatestAnswer[ProvenValue]] {
+	return func(ctx context.Context, endpoint *remote.Endpoint) (answer LatestAnswer[ProvenValue], err error) {
 		requestTime := bootclock.Now()
 		response, err := remote.GetStateProofMethod.CallAt(ctx, endpoint, &proofrelayv1.GetStateProofRequest{Key: key})
 		if err == nil {
-			answer, err = newLatestAnswer[provenValue](ctx, l, endpoint, requestTime, response.GetHeader())
+			answer, err = newLatestAnswer[ProvenValue](ctx, l, endpoint, requestTime, response.GetHeader())
 		}
 		if err != nil {
 			return answer, err
 		}
 		if len(response.GetValue()) > 0 {
-			answer.Value = provenValue{Encoded: response.GetValue(), Proof: response.GetProof()}
+			answer.Value = ProvenValue{Encoded: response.GetValue(), Proof: response.GetProof()}
 		} else {
 			answer.Value.absenceProof = response.GetProof()
 		}
@@ -134,13 +135,13 @@ func (l *Ledger) GetSummaryAt(ctx context.Context, height uint64) (*lightclient.
 }
 
 // QueryParametersProof returns the verified response with the parameters at the highest height that a quorum reports.
-func (l *Ledger) QueryParametersProof(ctx context.Context) (latestAnswer[*proofrelayv1.GetStateProofResponse], error) {
+func (l *Ledger) QueryParametersProof(ctx context.Context) (LatestAnswer[*proofrelayv1.GetStateProofResponse], error) {
 	return queryLatest(ctx, l, l.requestParametersProof)
 }
 
 func (l *Ledger) requestParametersProof(
 	ctx context.Context, endpoint *remote.Endpoint,
-) (answer latestAnswer[*proofrelayv1.GetStateProofResponse], err error) {
+) (answer LatestAnswer[*proofrelayv1.GetStateProofResponse], err error) {
 	key := protocol.BuildParametersKey()
 	requestTime := bootclock.Now()
 	response, err := remote.GetStateProofMethod.CallAt(ctx, endpoint, &proofrelayv1.GetStateProofRequest{Key: key})

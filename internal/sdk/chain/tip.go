@@ -27,11 +27,11 @@ func (l *Ledger) GetTip(ctx context.Context) (*lightclient.Header, error) {
 	return tip.Header, err
 }
 
-func (l *Ledger) requestTip(ctx context.Context, endpoint *remote.Endpoint) (latestAnswer[struct{}], error) {
+func (l *Ledger) requestTip(ctx context.Context, endpoint *remote.Endpoint) (LatestAnswer[struct{}], error) {
 	requestTime := bootclock.Now()
 	response, err := remote.GetHeaderMethod.CallAt(ctx, endpoint, new(proofrelayv1.GetHeaderRequest))
 	if err != nil {
-		return latestAnswer[struct{}]{}, err
+		return LatestAnswer[struct{}]{}, err
 	}
 	return newLatestAnswer[struct{}](ctx, l, endpoint, requestTime, response.GetHeader())
 }

@@ -204,6 +204,7 @@ func (n *Network) GetLedger(ledgerID string) (*LedgerConfig, error) {
 	return nil, RejectLedgerID(ledgerID, n.Ledgers[0].ID, n.Ledgers[1].ID)
 }
 
+// RejectLedgerID returns the rejection of a ledgerID that is neither firstID nor secondID.
 func RejectLedgerID(ledgerID, firstID, secondID string) error {
 	return protocol.Rejectf(protocol.CodeWrongLedger, "ledger", ledgerID, "expected %q or %q", firstID, secondID)
 }
@@ -249,6 +250,7 @@ func (n *Network) AddNetworkID(networkID protocol.Hash, genesisVersion protocol.
 	return nil
 }
 
+// FindMinimumFee returns the minimum fee of denom in parameters, or a rejection that lists the denoms of ledgerID.
 func FindMinimumFee(ledgerID string, parameters *protocol.LedgerParameters, denom string) (protocol.Amount, error) {
 	if listed := parameters.FindDenom(denom); listed != nil {
 		return listed.MinimumFee, nil

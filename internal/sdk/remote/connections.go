@@ -22,15 +22,15 @@ func NewHTTPClient(network *netconfig.Network) (*http.Client, error) {
 	}
 	if only := opened.transport.GetHTTP2Transport(); only != nil {
 		// Callers can configure this one as an *http.Transport.
-		opened.HttpClient.Transport = only
+		opened.HTTPClient.Transport = only
 	}
-	return opened.HttpClient, nil
+	return opened.HTTPClient, nil
 }
 
 // Connections holds the connections of one client to the endpoints of both ledgers.
 type Connections struct {
-	HttpClient *http.Client
-	// transport has no connections if the caller has supplied HttpClient.
+	HTTPClient *http.Client
+	// transport has no connections if the caller has supplied its own HTTPClient.
 	transport *transport.HTTP
 	// sockets has a fixed entry for the base URL of each gateway.
 	sockets map[string]*transport.Socket
@@ -42,6 +42,7 @@ type Connections struct {
 	onRequest func(method string)
 }
 
+// NewConnections returns the connections to the endpoints of network. It opens none.
 func NewConnections(network *netconfig.Network, settings Settings) (*Connections, error) {
 	tlsConfig := settings.tlsConfig
 	if path := network.CertificateAuthorityFile; path != "" && tlsConfig == nil && settings.httpClient == nil {
@@ -60,7 +61,7 @@ func NewConnections(network *netconfig.Network, settings Settings) (*Connections
 		httpClient.Transport = settings.wrapTransport(base)
 	}
 	opened := &Connections{
-		HttpClient: cmp.Or(settings.httpClient, httpClient),
+		HTTPClient: cmp.Or(settings.httpClient, httpClient),
 		transport:  base,
 		sockets:    make(map[string]*transport.Socket),
 		onRequest:  settings.onRequest,

@@ -10,9 +10,9 @@
 //
 // Invariants:
 //   - A quorum counts parties, not endpoints, so all processes of one gateway operator count once.
-//   - Every response has a size limit, and every attempt has a timeout.
-//   - A query is repeated only while endpoints lag or a quorum asks for a delay. After any other failure of too many
-//     endpoints it returns an UnavailableError.
+//   - Every response has a size limit.
+//   - A query is repeated only while endpoints lag, a quorum asks for a delay, or RepeatWhileLinking sees progress. After
+//     any other failure of too many endpoints it returns an UnavailableError.
 //   - Retries must not prolong an overload. Hedged requests draw on a budget, and a group whose gateways are saturated
 //     fails quorum queries without a request until its backoff ends.
 package remote

@@ -80,8 +80,8 @@ func (e *Endpoint) createServices() {
 	e.BlockService = newService(maxBlockResponseSize)
 }
 
-// method is one procedure of the API, with the size limit of its response.
-type method[Request, Response any] struct {
+// Method is one procedure of the API, with the size limit of its response.
+type Method[Request, Response any] struct {
 	name            string
 	isGatewayMethod bool
 	maxSize         int
@@ -89,52 +89,53 @@ type method[Request, Response any] struct {
 	isDownload bool
 }
 
+// The methods of the API that the SDK calls.
 var (
-	getBalancesMethod = method[proofrelayv1.GetBalancesRequest, proofrelayv1.GetBalancesResponse]{
+	getBalancesMethod = Method[proofrelayv1.GetBalancesRequest, proofrelayv1.GetBalancesResponse]{
 		name: "GetBalances", maxSize: maxProofResponseSize}
-	GetBalanceProofsMethod = method[proofrelayv1.GetBalanceProofsRequest, proofrelayv1.GetBalanceProofsResponse]{
+	GetBalanceProofsMethod = Method[proofrelayv1.GetBalanceProofsRequest, proofrelayv1.GetBalanceProofsResponse]{
 		name: "GetBalanceProofs", maxSize: maxResponseSize}
-	GetBatchEventsMethod = method[proofrelayv1.GetBatchEventsRequest, proofrelayv1.GetBatchEventsResponse]{
+	GetBatchEventsMethod = Method[proofrelayv1.GetBatchEventsRequest, proofrelayv1.GetBatchEventsResponse]{
 		name: "GetBatchEvents", maxSize: maxResponseSize}
-	GetBlockEventsMethod = method[proofrelayv1.GetBlockEventsRequest, proofrelayv1.GetBlockEventsResponse]{
+	GetBlockEventsMethod = Method[proofrelayv1.GetBlockEventsRequest, proofrelayv1.GetBlockEventsResponse]{
 		name: "GetBlockEvents", maxSize: maxBlockResponseSize, isDownload: true}
-	GetEventBodiesMethod = method[proofrelayv1.GetEventBodiesRequest, proofrelayv1.GetEventBodiesResponse]{
+	GetEventBodiesMethod = Method[proofrelayv1.GetEventBodiesRequest, proofrelayv1.GetEventBodiesResponse]{
 		name: "GetEventBodies", maxSize: maxResponseSize, isDownload: true}
-	GetHeaderMethod = method[proofrelayv1.GetHeaderRequest, proofrelayv1.GetHeaderResponse]{
+	GetHeaderMethod = Method[proofrelayv1.GetHeaderRequest, proofrelayv1.GetHeaderResponse]{
 		name: "GetHeader", maxSize: maxProofResponseSize}
-	GetPaymentEventsMethod = method[proofrelayv1.GetPaymentEventsRequest, proofrelayv1.GetPaymentEventsResponse]{
+	GetPaymentEventsMethod = Method[proofrelayv1.GetPaymentEventsRequest, proofrelayv1.GetPaymentEventsResponse]{
 		name: "GetPaymentEvents", maxSize: maxBlockResponseSize, isDownload: true}
-	GetPaymentsMethod = method[proofrelayv1.GetPaymentsRequest, proofrelayv1.GetPaymentsResponse]{
+	GetPaymentsMethod = Method[proofrelayv1.GetPaymentsRequest, proofrelayv1.GetPaymentsResponse]{
 		name: "GetPayments", maxSize: maxResponseSize}
-	GetSentBatchMethod = method[proofrelayv1.GetSentBatchRequest, proofrelayv1.GetSentBatchResponse]{
+	GetSentBatchMethod = Method[proofrelayv1.GetSentBatchRequest, proofrelayv1.GetSentBatchResponse]{
 		name: "GetSentBatch", maxSize: maxResponseSize}
-	GetStateProofMethod = method[proofrelayv1.GetStateProofRequest, proofrelayv1.GetStateProofResponse]{
+	GetStateProofMethod = Method[proofrelayv1.GetStateProofRequest, proofrelayv1.GetStateProofResponse]{
 		name: "GetStateProof", maxSize: maxProofResponseSize}
-	GetStatusMethod = method[proofrelayv1.GetStatusRequest, proofrelayv1.GetStatusResponse]{
+	GetStatusMethod = Method[proofrelayv1.GetStatusRequest, proofrelayv1.GetStatusResponse]{
 		name: "GetStatus", maxSize: maxProofResponseSize}
-	GetTransactionMethod = method[proofrelayv1.GetTransactionRequest, proofrelayv1.GetTransactionResponse]{
+	GetTransactionMethod = Method[proofrelayv1.GetTransactionRequest, proofrelayv1.GetTransactionResponse]{
 		name: "GetTransaction", maxSize: maxResponseSize}
-	ListSetChangesMethod = method[proofrelayv1.ListValidatorSetChangesRequest, proofrelayv1.ListValidatorSetChangesResponse]{
+	ListSetChangesMethod = Method[proofrelayv1.ListValidatorSetChangesRequest, proofrelayv1.ListValidatorSetChangesResponse]{
 		name: "ListValidatorSetChanges", maxSize: maxResponseSize}
-	submitMethod = method[proofrelayv1.SubmitTransactionsRequest, proofrelayv1.SubmitTransactionsResponse]{
+	submitMethod = Method[proofrelayv1.SubmitTransactionsRequest, proofrelayv1.SubmitTransactionsResponse]{
 		name: "SubmitTransactions", maxSize: maxResponseSize}
-	WaitForBlockMethod = method[proofrelayv1.WaitForBlockRequest, proofrelayv1.WaitForBlockResponse]{
+	WaitForBlockMethod = Method[proofrelayv1.WaitForBlockRequest, proofrelayv1.WaitForBlockResponse]{
 		name: "WaitForBlock", maxSize: maxProofResponseSize}
 
-	GetCoverageMethod = method[proofrelayv1.GetCoverageRequest, proofrelayv1.GetCoverageResponse]{
+	GetCoverageMethod = Method[proofrelayv1.GetCoverageRequest, proofrelayv1.GetCoverageResponse]{
 		name: "GetCoverage", isGatewayMethod: true, maxSize: maxProofResponseSize}
-	GetStatementMethod = method[proofrelayv1.GetStatementRequest, proofrelayv1.GetStatementResponse]{
+	GetStatementMethod = Method[proofrelayv1.GetStatementRequest, proofrelayv1.GetStatementResponse]{
 		name: "GetStatement", isGatewayMethod: true, maxSize: maxResponseSize}
-	getTipsMethod = method[proofrelayv1.GetTipsRequest, proofrelayv1.GetTipsResponse]{
+	getTipsMethod = Method[proofrelayv1.GetTipsRequest, proofrelayv1.GetTipsResponse]{
 		name: "GetTips", isGatewayMethod: true, maxSize: maxProofResponseSize}
-	GetTransferProofMethod = method[proofrelayv1.GetTransferProofRequest, proofrelayv1.GetTransferProofResponse]{
+	GetTransferProofMethod = Method[proofrelayv1.GetTransferProofRequest, proofrelayv1.GetTransferProofResponse]{
 		name: "GetTransferProof", isGatewayMethod: true, maxSize: maxProofResponseSize}
-	watchMethod = method[proofrelayv1.WatchTransactionRequest, proofrelayv1.WatchTransactionResponse]{
+	watchMethod = Method[proofrelayv1.WatchTransactionRequest, proofrelayv1.WatchTransactionResponse]{
 		name: "WatchTransaction", isGatewayMethod: true, maxSize: maxProofResponseSize}
 )
 
 // newClient returns the client for one request.
-func (m method[Request, Response]) newClient(endpoint *Endpoint) *connect.Client[Request, Response] {
+func (m Method[Request, Response]) newClient(endpoint *Endpoint) *connect.Client[Request, Response] {
 	url := endpoint.URL + "/" + proofrelayv1connect.LedgerServiceName + "/" + m.name
 	if m.isGatewayMethod {
 		url = endpoint.gatewayURL + "/" + proofrelayv1connect.GatewayServiceName + "/" + m.name
@@ -147,7 +148,8 @@ func (m method[Request, Response]) newClient(endpoint *Endpoint) *connect.Client
 	return connect.NewClient[Request, Response](httpClient, url, apicodec.WithClientCodec(m.maxSize))
 }
 
-func (m method[Request, Response]) CallAt(
+// CallAt sends request to endpoint alone, and returns its unverified response.
+func (m Method[Request, Response]) CallAt(
 	ctx context.Context, endpoint *Endpoint, request *Request,
 ) (*Response, error) {
 	response, err := m.newClient(endpoint).CallUnary(ctx, connect.NewRequest(request))

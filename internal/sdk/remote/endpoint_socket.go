@@ -33,6 +33,7 @@ func (e *Endpoint) streamSocket(
 	return e.Socket.Stream(ctx, request, visit)
 }
 
+// GetTips asks a gateway for its unverified tips of both ledgers.
 func (e *Endpoint) GetTips(ctx context.Context, query *proofrelayv1.GetTipsRequest) (*proofrelayv1.GetTipsResponse, error) {
 	request := &proofrelayv1.WalletRequest{Request: &proofrelayv1.WalletRequest_GetTips{GetTips: query}}
 	response, err := e.callSocket(ctx, getTipsMethod.name, request)
@@ -42,6 +43,7 @@ func (e *Endpoint) GetTips(ctx context.Context, query *proofrelayv1.GetTipsReque
 	return response.GetTips(), err
 }
 
+// GetBalances asks e for an unverified proof of balances.
 func (e *Endpoint) GetBalances(
 	ctx context.Context, query *proofrelayv1.GetBalancesRequest,
 ) (*proofrelayv1.GetBalancesResponse, error) {

@@ -55,10 +55,12 @@ func isSaturation(endpoint *Endpoint, err error) bool {
 		(isConnectErr && connectErr.Meta().Get("Retry-After") != "")
 }
 
+// IsOverloadRefusal reports whether endpoint failed with err because it is saturated, or asked for a delay.
 func IsOverloadRefusal(endpoint *Endpoint, err error) bool {
 	return endpointFailure{err: err, isSaturated: isSaturation(endpoint, err)}.isOverloaded()
 }
 
+// AddFailure records that endpoint failed with err, unless it was skipped.
 func (e *UnavailableError) AddFailure(endpoint *Endpoint, err error) {
 	if errors.Is(err, endpoints.ErrSkipped) {
 		return
@@ -77,6 +79,7 @@ func (e *UnavailableError) Error() string {
 		e.Group.ID(), len(e.failures), e.failures[0].err.Error())
 }
 
+// Is matches sdkerr.ErrUnavailable and, if the failures show that cause, sdkerr.ErrOverloaded or sdkerr.ErrLagging.
 func (e *UnavailableError) Is(target error) bool {
 	isOverloaded := slices.ContainsFunc(e.failures, endpointFailure.isOverloaded)
 	switch {
@@ -173,6 +176,7 @@ type PrunedBlockError struct {
 
 func (e *PrunedBlockError) Unwrap() error { return e.error }
 
+// EndpointSet contains the endpoints that it maps to true.
 type EndpointSet map[*Endpoint]bool
 
 // NewPruningError returns ErrHistoryPruned if every endpoint is in answered, and otherwise ErrArchiveUnavailable.
@@ -190,11 +194,13 @@ func (g *Group) RequireAllAnswers(answered EndpointSet, reason string) error {
 	return nil
 }
 
+// NewArchiveError returns the ErrArchiveUnavailable for a block that is missing for reason, and that failed may have.
 func NewArchiveError(failed fmt.Stringer, reason string) error {
 	return fmt.Errorf("%w: %s, and %s, which may retain more blocks, has failed; "+
 		"restore that endpoint or remove it from the network file", sdkerr.ErrArchiveUnavailable, reason, failed)
 }
 
+// IsOutOfRange reports whether an endpoint has answered that it lacks a block.
 func IsOutOfRange(failure error) bool { return connect.CodeOf(failure) == connect.CodeOutOfRange }
 
 // hasFailedUpstream reports whether a gateway of release 0.3.0 lacks a block that it may copy later.
@@ -203,6 +209,7 @@ func hasFailedUpstream(failure error) bool {
 	return ok && connectErr.Meta().Get("Proofrelay-Upstream-Failed") != ""
 }
 
+// IsUntrusted reports whether a header has signers that do not follow from the network file.
 func IsUntrusted(failure error) bool { return errors.Is(failure, lightclient.ErrUntrustedValidators) }
 
 // IsNetworkMismatch reports whether an endpoint serves headers that do not match the network file.

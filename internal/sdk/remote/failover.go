@@ -15,6 +15,7 @@ const (
 )
 
 var (
+	// DefaultTiming is for requests that have no reason for another one.
 	DefaultTiming = endpoints.Timing{HedgeDelay: HedgeDelay, Timeout: RequestTimeout}
 	// SmallRequestTiming is for requests of a few kilobytes, which are cheap to repeat and delay a payment. Its
 	// hedge delay lets a wallet that starts a second before a slot pass a paused gateway in time.

@@ -63,7 +63,7 @@ func newGroup(network *netconfig.Network, config *netconfig.LedgerConfig, connec
 	}
 	newEndpoint := func(listedURL string, party trust.Party) *Endpoint {
 		base, _ := baseurl.Parse(listedURL) // New has validated it.
-		return &Endpoint{URL: base.Text, HTTPClient: base.Authenticate(connections.HttpClient), onRequest: connections.onRequest, Party: party}
+		return &Endpoint{URL: base.Text, HTTPClient: base.Authenticate(connections.HTTPClient), onRequest: connections.onRequest, Party: party}
 	}
 	for operatorIndex, urls := range network.ListGatewayOperators() {
 		for _, url := range urls {
@@ -118,6 +118,7 @@ func (g *Group) prepareServices() {
 	})
 }
 
+// ListPrimaryEndpoints returns the gateways or, if there are none, the validators. Unlike Endpoints, it leaves their services unset.
 func (g *Group) ListPrimaryEndpoints() []*Endpoint {
 	if len(g.Gateways) > 0 {
 		return g.Gateways
@@ -125,6 +126,7 @@ func (g *Group) ListPrimaryEndpoints() []*Endpoint {
 	return g.Validators
 }
 
+// ListGatewaysInOrder returns the gateways in the order in which the next request tries them.
 func (g *Group) ListGatewaysInOrder() []*Endpoint {
 	return slices.DeleteFunc(g.Pool.ListInOrder(nil), func(endpoint *Endpoint) bool { return !endpoint.IsGateway() })
 }

@@ -15,6 +15,7 @@ type DialFunc = func(ctx context.Context, network, address string) (net.Conn, er
 // Option configures New and Open.
 type Option func(*Settings)
 
+// Settings holds the values that each Option sets.
 type Settings struct {
 	dial          DialFunc
 	wrapTransport func(http.RoundTripper) http.RoundTripper
@@ -47,7 +48,7 @@ func WithTransportWrapper(wrap func(http.RoundTripper) http.RoundTripper) Option
 	return func(o *Settings) { o.wrapTransport = wrap }
 }
 
-// WithHTTPClient sends all requests with HttpClient, and closes only its WebSockets. It overrides
+// WithHTTPClient sends all requests with httpClient, and closes only its WebSockets. It overrides
 // WithDialer, WithTLSConfig, WithTransportWrapper and certificate_authority_file. NewHTTPClient returns a suitable one.
 func WithHTTPClient(httpClient *http.Client) Option {
 	return func(o *Settings) { o.httpClient = httpClient }

@@ -11,10 +11,10 @@ import (
 )
 
 const (
-	// QuorumGracePeriod is how long QueryQuorum waits for further answers once it has a quorum. With
-	// AwaitAll, it waits FullGracePeriod.
+	// QuorumGracePeriod is how long QueryQuorum waits for further answers once it has a quorum.
 	QuorumGracePeriod = 500 * time.Millisecond
-	FullGracePeriod   = 3 * time.Second
+	// FullGracePeriod replaces it with AwaitAll.
+	FullGracePeriod = 3 * time.Second
 	// minValidatorSample makes it unlikely that all answers of a small ledger lack its newest block.
 	minValidatorSample = 3
 )
@@ -22,6 +22,7 @@ const (
 // QuorumAction tells QueryQuorum how many answers are worth waiting for.
 type QuorumAction int
 
+// The actions, in ascending order of the number of answers, and then the one that needs no more.
 const (
 	// AwaitSerialQuorum asks one endpoint at a time, for a caller that expects to stop after the first answer.
 	AwaitSerialQuorum QuorumAction = iota - 1
@@ -36,6 +37,7 @@ const (
 // HasQuorum reports whether tally is assumed to include an honest party.
 func (g *Group) HasQuorum(tally trust.Tally) bool { return g.Roster.IsQuorum(tally) }
 
+// ListAllEndpoints returns a new slice with the gateways and then the validators.
 func (g *Group) ListAllEndpoints() []*Endpoint { return slices.Concat(g.Gateways, g.Validators) }
 
 // CountAwaitedAnswers returns how many parties satisfy action if the first endpoints of the pool answer.

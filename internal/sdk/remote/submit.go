@@ -107,6 +107,7 @@ func (g *Group) confirmRejections(ctx context.Context, transactions [][]byte, re
 	return err
 }
 
+// NewSubmitRequest returns a request that calls Endpoint.Submit with transactions.
 func NewSubmitRequest(transactions [][]byte) Request[[]error] {
 	return func(ctx context.Context, endpoint *Endpoint) ([]error, error) {
 		return endpoint.Submit(ctx, transactions)

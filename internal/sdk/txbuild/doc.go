@@ -2,7 +2,8 @@
 // tips of both ledgers, and submits nothing.
 //
 // Invariants:
-//   - One reachable endpoint suffices to sign, but only a confirmed tip raises a default fee above the last known minimum.
+//   - One reachable endpoint suffices to sign, but only a confirmed tip raises the minimum fee from which a default fee
+//     is computed.
 //   - A transfer that the destination's parameters are known to decline is refused before it is signed.
 //   - An evident mistake is refused unless the caller confirms it (see unusual.go).
 package txbuild

@@ -27,7 +27,7 @@ type searchResponse interface {
 	GetSearchedRanges() []*proofrelayv1.HeightRange
 }
 
-// hasSearched reports whether response searched each height from FirstHeight up to LastHeight or, if that is
+// hasSearched reports whether response searched each height from firstHeight up to lastHeight or, if that is
 // lower, up to its endpoint's latest block.
 func hasSearched(response searchResponse, firstHeight, lastHeight uint64) bool {
 	return response.GetFirstHeight() <= firstHeight ||
@@ -48,7 +48,7 @@ type absenceTally struct {
 	// waitDuration lets an endpoint reach the end of the window, if that is a block which may be only moments old.
 	waitDuration time.Duration
 
-	answers map[*remote.Endpoint]transactionAnswer
+	answers map[*remote.Endpoint]TransactionAnswer
 	// untrustedEndpoints has a key for each *Endpoint that served a header from before the network file's validator
 	// set. Requests write it concurrently.
 	untrustedEndpoints sync.Map
@@ -56,8 +56,8 @@ type absenceTally struct {
 	confirmationErr error
 }
 
-func NewAbsenceTally(ledger *chain.Ledger, reference txstatus.Reference) *absenceTally {
-	tally := &absenceTally{ledger: ledger, includedHeight: txstatus.GetIncludedHeight(reference), answers: make(map[*remote.Endpoint]transactionAnswer)}
+func newAbsenceTally(ledger *chain.Ledger, reference txstatus.Reference) *absenceTally {
+	tally := &absenceTally{ledger: ledger, includedHeight: txstatus.GetIncludedHeight(reference), answers: make(map[*remote.Endpoint]TransactionAnswer)}
 	required := protocol.NonInclusion{LedgerID: ledger.ID(), TransactionID: reference.ID, FirstHeight: 1, LastHeight: math.MaxUint64}
 	if transaction := txstatus.DecodeTransaction(reference); transaction != nil {
 		required.FirstHeight = transaction.GetFirstValidHeight(ledger.Schedule().BlockInterval)
@@ -68,6 +68,11 @@ func NewAbsenceTally(ledger *chain.Ledger, reference txstatus.Reference) *absenc
 	return tally
 }
 
+// BuildTransactionQuery returns the query for reference, with its validity window if that is known.
+func BuildTransactionQuery(ledger *chain.Ledger, reference txstatus.Reference) *proofrelayv1.GetTransactionRequest {
+	return newAbsenceTally(ledger, reference).buildQuery()
+}
+
 // endWindowAt records that no block above the finalized height can execute the transaction.
 func (t *absenceTally) endWindowAt(height uint64) {
 	required := &t.attestations.Required
@@ -76,7 +81,7 @@ func (t *absenceTally) endWindowAt(height uint64) {
 	t.waitDuration = remote.QuorumGracePeriod
 }
 
-func (t *absenceTally) BuildQuery() *proofrelayv1.GetTransactionRequest {
+func (t *absenceTally) buildQuery() *proofrelayv1.GetTransactionRequest {
 	required := &t.attestations.Required
 	query := &proofrelayv1.GetTransactionRequest{Id: required.TransactionID.String(), WaitMs: uint32(t.waitDuration.Milliseconds())}
 	if t.isWindowKnown {
@@ -89,7 +94,7 @@ func (t *absenceTally) BuildQuery() *proofrelayv1.GetTransactionRequest {
 // addAttestations completes the answer to query with its endpoint's unverified attestations. A gateway forwards those
 // of several validators.
 func addAttestations(
-	ctx context.Context, l *chain.Ledger, query *proofrelayv1.GetTransactionRequest, answer *transactionAnswer,
+	ctx context.Context, l *chain.Ledger, query *proofrelayv1.GetTransactionRequest, answer *TransactionAnswer,
 ) error {
 	validUntilHeight := query.GetValidUntilHeight()
 	isExpired := validUntilHeight != 0 && answer.message.GetLastHeight() >= validUntilHeight
@@ -121,7 +126,7 @@ func addAttestations(
 
 // addAnswer asks for every endpoint's answer if a slow one could decide the result, by its voting
 // power or by its longer history.
-func (t *absenceTally) addAnswer(ctx context.Context, answer transactionAnswer, cutoff bootclock.Time) remote.QuorumAction {
+func (t *absenceTally) addAnswer(ctx context.Context, answer TransactionAnswer, cutoff bootclock.Time) remote.QuorumAction {
 	t.answers[answer.endpoint] = answer
 	if t.isWindowKnown && len(answer.attestations) > 0 && t.attestations.Validators == nil && t.confirmationErr == nil {
 		t.confirmationErr = t.confirmValidators(ctx, answer.endpoint, cutoff)

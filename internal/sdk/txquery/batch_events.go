@@ -17,8 +17,8 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// batchEvents is a verified GetBatchEvents response.
-type batchEvents struct {
+// BatchEvents is a verified GetBatchEvents response.
+type BatchEvents struct {
 	endpoint *remote.Endpoint
 	// blocks is in ascending order. Each has at least one event, and only events of the batch's ID.
 	blocks []*chain.Block
@@ -41,7 +41,7 @@ func BuildBatchQuery(b txstatus.Batch, incoming bool) *proofrelayv1.GetBatchEven
 }
 
 // ApplyBatchEvents ignores the events of another batch with the same ID, which a fork can leave behind.
-func ApplyBatchEvents(b txstatus.Batch, answer batchEvents) {
+func ApplyBatchEvents(b txstatus.Batch, answer BatchEvents) {
 	for _, block := range answer.blocks {
 		milestone := txstatus.NewMilestone(block.Header)
 		for _, event := range block.Events {
@@ -65,7 +65,7 @@ func ApplyBatchEvents(b txstatus.Batch, answer batchEvents) {
 // searchCredits applies the delivery of batch to this ledger, if one of the endpoints that action selects has it.
 func searchCredits(ctx context.Context, l *chain.Ledger, batch txstatus.Batch, action remote.QuorumAction) (answered remote.EndpointSet, _ error) {
 	answered = make(remote.EndpointSet)
-	return answered, remote.SearchProof(ctx, l.Group, NewBatchEventsRequest(l, BuildBatchQuery(batch, true), 0), func(answer batchEvents) remote.QuorumAction {
+	return answered, remote.SearchProof(ctx, l.Group, NewBatchEventsRequest(l, BuildBatchQuery(batch, true), 0), func(answer BatchEvents) remote.QuorumAction {
 		ApplyBatchEvents(batch, answer)
 		answered[answer.endpoint] = true
 		if len(answer.blocks) > 0 {
@@ -84,7 +84,7 @@ func searchSettlements(
 	var complete trust.Tally
 	isCounted := make(map[*remote.Endpoint]bool)
 	send := NewBatchEventsRequest(l, BuildBatchQuery(batch, false), batch[0].Included.Height)
-	err = remote.SearchProof(ctx, l.Group, send, func(answer batchEvents) remote.QuorumAction {
+	err = remote.SearchProof(ctx, l.Group, send, func(answer BatchEvents) remote.QuorumAction {
 		ApplyBatchEvents(batch, answer)
 		isTruncated = isTruncated || answer.isTruncated
 		if answer.hasWholeHistory && !isCounted[answer.endpoint] {
@@ -113,9 +113,10 @@ func searchSettlements(
 	return isHistoryComplete, err
 }
 
+// NewBatchEventsRequest returns a request that verifies the answer to query. sourceHeight is the block that sent the batch.
 func NewBatchEventsRequest(
 	l *chain.Ledger, query *proofrelayv1.GetBatchEventsRequest, sourceHeight uint64,
-) remote.Request[batchEvents] {
+) remote.Request[BatchEvents] {
 	batchID := protocol.BatchID{StreamID: query.GetStreamId(), BatchIndex: query.GetBatchIndex()}
 	isUnrelated := func(event protocol.Event) bool {
 		switch event := event.(type) {
@@ -127,12 +128,12 @@ func NewBatchEventsRequest(
 			return true
 		}
 	}
-	return func(ctx context.Context, endpoint *remote.Endpoint) (batchEvents, error) {
+	return func(ctx context.Context, endpoint *remote.Endpoint) (BatchEvents, error) {
 		response, err := remote.GetBatchEventsMethod.CallAt(ctx, endpoint, query)
 		if err != nil {
-			return batchEvents{}, err
+			return BatchEvents{}, err
 		}
-		answer := batchEvents{
+		answer := BatchEvents{
 			endpoint:        endpoint,
 			hasWholeHistory: hasSearched(response, sourceHeight+1, math.MaxUint64),
 			// The server estimates a page's size, so half the limit leaves a margin for its error.
@@ -142,11 +143,11 @@ func NewBatchEventsRequest(
 		for index, message := range response.GetBlocks() {
 			block, err := l.VerifyBlock(ctx, endpoint, message)
 			if err != nil {
-				return batchEvents{}, err
+				return BatchEvents{}, err
 			}
 			block.Events = slices.DeleteFunc(block.Events, isUnrelated)
 			if len(block.Events) == 0 || (index > 0 && block.Height() <= answer.blocks[index-1].Height()) {
-				return batchEvents{}, fmt.Errorf("height %d is out of order or not about batch %d of stream %d",
+				return BatchEvents{}, fmt.Errorf("height %d is out of order or not about batch %d of stream %d",
 					block.Height(), batchID.BatchIndex, batchID.StreamID)
 			}
 			answer.blocks = append(answer.blocks, block)

@@ -46,7 +46,7 @@ func ListDeclinedPredecessors(ctx context.Context, l *chain.Ledger, transfer *tx
 // findDelivery returns nil unless an endpoint proves that this ledger has received a batch with that id.
 func findDelivery(ctx context.Context, l *chain.Ledger, id protocol.BatchID) (delivery *protocol.BatchReceived, _ error) {
 	query := &proofrelayv1.GetBatchEventsRequest{StreamId: id.StreamID, BatchIndex: id.BatchIndex, Incoming: true}
-	err := remote.SearchProof(ctx, l.Group, NewBatchEventsRequest(l, query, 0), func(answer batchEvents) remote.QuorumAction {
+	err := remote.SearchProof(ctx, l.Group, NewBatchEventsRequest(l, query, 0), func(answer BatchEvents) remote.QuorumAction {
 		if len(answer.blocks) == 0 {
 			return remote.AwaitQuorum
 		}

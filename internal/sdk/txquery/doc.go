@@ -1,4 +1,5 @@
-// Package txquery determines the status of a transaction or a payment ID, by queries that end without waiting for a block.
+// Package txquery determines the status of a transaction or a payment ID. Unlike package txwait, it returns the current
+// state and does not wait for a later one.
 //
 // A query has up to three stages. It finds the block that executed the transaction (inclusion.go), or evidence that none
 // did (absence.go). If another transaction may have used the payment ID, it searches for that one (payment_search.go).

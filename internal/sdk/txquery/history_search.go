@@ -18,7 +18,7 @@ var SentBatchKinds = []protocol.EventKind{protocol.EventTransactionsIncluded, pr
 
 // scanWindow looks for a transaction in the finalized blocks of window, and records it in s.proven. isAbsent means that
 // no block executed it or ever will.
-func (s inclusionSearch) scanWindow(ctx context.Context, window protocol.NonInclusion) (isAbsent bool, _ error) {
+func (s InclusionSearch) scanWindow(ctx context.Context, window protocol.NonInclusion) (isAbsent bool, _ error) {
 	l, id := s.ledger, window.TransactionID
 	tip, err := l.GetTip(ctx)
 	if err != nil {
@@ -45,13 +45,13 @@ func (s inclusionSearch) scanWindow(ctx context.Context, window protocol.NonIncl
 	return tip.Height() >= window.LastHeight, nil
 }
 
-// scanSettlements applies the settlements of batch up to LastHeight, and stops once none of its transfers is unsettled.
+// scanSettlements applies the settlements of batch up to lastHeight, and stops once none of its transfers is unsettled.
 func scanSettlements(ctx context.Context, l *chain.Ledger, batch txstatus.Batch, lastHeight uint64) error {
 	for block, err := range l.ScanEvents(ctx, batch[0].Included.Height+1, lastHeight, protocol.EventBatchSettled) {
 		if err != nil {
 			return err
 		}
-		if ApplyBatchEvents(batch, batchEvents{blocks: []*chain.Block{block}}); !slices.ContainsFunc(batch, txstatus.IsUnsettled) {
+		if ApplyBatchEvents(batch, BatchEvents{blocks: []*chain.Block{block}}); !slices.ContainsFunc(batch, txstatus.IsUnsettled) {
 			break
 		}
 	}

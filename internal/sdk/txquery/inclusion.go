@@ -36,9 +36,9 @@ func GetInclusion(ctx context.Context, l *chain.Ledger, reference txstatus.Refer
 	return statuses[0], nil
 }
 
-// inclusionSearch looks up a set of transactions. The proof of one lists up to 1,023 others, which
+// InclusionSearch looks up a set of transactions. The proof of one lists up to 1,023 others, which
 // then need no request of their own.
-type inclusionSearch struct {
+type InclusionSearch struct {
 	ledger *chain.Ledger
 	// startTime is the cutoff of claims, so that one new confirmation serves all attestations.
 	startTime bootclock.Time
@@ -46,8 +46,9 @@ type inclusionSearch struct {
 	Proven map[protocol.Hash]*atomic.Pointer[txstatus.Status]
 }
 
-func NewInclusionSearch(ledger *chain.Ledger, references []txstatus.Reference) inclusionSearch {
-	search := inclusionSearch{ledger: ledger, startTime: bootclock.Now()}
+// NewInclusionSearch returns a search for references in which nothing is proven yet.
+func NewInclusionSearch(ledger *chain.Ledger, references []txstatus.Reference) InclusionSearch {
+	search := InclusionSearch{ledger: ledger, startTime: bootclock.Now()}
 	search.Proven = make(map[protocol.Hash]*atomic.Pointer[txstatus.Status], len(references))
 	for _, reference := range references {
 		search.Proven[reference.ID] = new(atomic.Pointer[txstatus.Status])
@@ -81,11 +82,11 @@ func getInclusions(ctx context.Context, l *chain.Ledger, references []txstatus.R
 }
 
 // findTransaction returns a status that the caller may modify.
-func (s inclusionSearch) findTransaction(ctx context.Context, reference txstatus.Reference) (*txstatus.Status, error) {
+func (s InclusionSearch) findTransaction(ctx context.Context, reference txstatus.Reference) (*txstatus.Status, error) {
 	if status := s.Proven[reference.ID].Load(); status != nil {
 		return new(*status), nil
 	}
-	status, err := s.searchEndpoints(ctx, reference.ID, NewAbsenceTally(s.ledger, reference))
+	status, err := s.searchEndpoints(ctx, reference.ID, newAbsenceTally(s.ledger, reference))
 	transaction := txstatus.DecodeTransaction(reference)
 	if err != nil || status.Included.Height != 0 || status.State.IsFinal() || transaction == nil || transaction.Sequence == nil {
 		return status, err
@@ -96,17 +97,17 @@ func (s inclusionSearch) findTransaction(ctx context.Context, reference txstatus
 	if err != nil || nextSequence <= transaction.Sequence.Number {
 		return status, err
 	}
-	absences := NewAbsenceTally(s.ledger, reference)
+	absences := newAbsenceTally(s.ledger, reference)
 	absences.endWindowAt(s.ledger.Tracker.GetVerifiedHeight())
 	return s.searchEndpoints(ctx, reference.ID, absences)
 }
 
-func (s inclusionSearch) searchEndpoints(ctx context.Context, id protocol.Hash, absences *absenceTally) (*txstatus.Status, error) {
+func (s InclusionSearch) searchEndpoints(ctx context.Context, id protocol.Hash, absences *absenceTally) (*txstatus.Status, error) {
 	proven := s.Proven[id]
 	// unfinishedEndpoints has a key for each *Endpoint whose request is running or was canceled.
 	var unfinishedEndpoints sync.Map
-	requestTransaction := s.NewRequest(id, absences.BuildQuery())
-	send := func(ctx context.Context, endpoint *remote.Endpoint) (transactionAnswer, error) {
+	requestTransaction := s.NewRequest(id, absences.buildQuery())
+	send := func(ctx context.Context, endpoint *remote.Endpoint) (TransactionAnswer, error) {
 		unfinishedEndpoints.Store(endpoint, true)
 		answer, err := requestTransaction(ctx, endpoint)
 		if !errors.Is(ctx.Err(), context.Canceled) {
@@ -117,7 +118,7 @@ func (s inclusionSearch) searchEndpoints(ctx context.Context, id protocol.Hash, 
 		}
 		return answer, err
 	}
-	err := remote.SearchProof(ctx, s.ledger.Group, send, func(answer transactionAnswer) remote.QuorumAction {
+	err := remote.SearchProof(ctx, s.ledger.Group, send, func(answer TransactionAnswer) remote.QuorumAction {
 		if proven.Load() != nil {
 			return remote.StopWaiting
 		}
@@ -211,7 +212,8 @@ func withLinkingTimeout[T any](l *chain.Ledger, send remote.Request[T]) remote.R
 	}
 }
 
-type transactionAnswer struct {
+// TransactionAnswer is one endpoint's answer about one transaction.
+type TransactionAnswer struct {
 	endpoint     *remote.Endpoint
 	message      *proofrelayv1.GetTransactionResponse
 	attestations []*trust.Attestation
@@ -222,13 +224,13 @@ type transactionAnswer struct {
 }
 
 // NewRequest returns a request that records what its answer proves in s.proven.
-func (s inclusionSearch) NewRequest(id protocol.Hash, query *proofrelayv1.GetTransactionRequest) remote.Request[transactionAnswer] {
-	return func(ctx context.Context, endpoint *remote.Endpoint) (transactionAnswer, error) {
+func (s InclusionSearch) NewRequest(id protocol.Hash, query *proofrelayv1.GetTransactionRequest) remote.Request[TransactionAnswer] {
+	return func(ctx context.Context, endpoint *remote.Endpoint) (TransactionAnswer, error) {
 		response, err := remote.GetTransactionMethod.CallAt(ctx, endpoint, query)
 		if err != nil {
-			return transactionAnswer{}, err
+			return TransactionAnswer{}, err
 		}
-		answer := transactionAnswer{endpoint: endpoint, message: response}
+		answer := TransactionAnswer{endpoint: endpoint, message: response}
 		if response.GetBlock() == nil {
 			err = addAttestations(ctx, s.ledger, query, &answer)
 			return answer, err
@@ -245,7 +247,7 @@ func (s inclusionSearch) NewRequest(id protocol.Hash, query *proofrelayv1.GetTra
 }
 
 // recordInclusions records each searched transaction that block lists together with its payment.
-func (s inclusionSearch) recordInclusions(block *chain.Block) error {
+func (s InclusionSearch) recordInclusions(block *chain.Block) error {
 	milestone := txstatus.NewMilestone(block.Header)
 	var transfers []*txstatus.Status
 	for _, event := range chain.SelectEvents[*protocol.TransactionsIncluded](block) {
@@ -274,7 +276,7 @@ func (s inclusionSearch) recordInclusions(block *chain.Block) error {
 }
 
 // recordTransfers completes and records those of transfers whose batch is in block.
-func (s inclusionSearch) recordTransfers(block *chain.Block, transfers []*txstatus.Status) error {
+func (s InclusionSearch) recordTransfers(block *chain.Block, transfers []*txstatus.Status) error {
 	batches := txstatus.GroupByBatch(transfers)
 	for _, sent := range chain.SelectEvents[*protocol.BatchSent](block) {
 		packets, err := sent.Batch.DecodePackets(sent.Packets)

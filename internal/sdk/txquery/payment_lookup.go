@@ -156,11 +156,11 @@ func (p *paymentLookup) recordAttested() (isComplete bool) {
 		switch {
 		case p.findings[id].record != nil:
 		case p.tally.IsUnused(index):
-			p.findings[id] = paymentFinding{Status: &txstatus.Status{State: txstatus.StateUnknown, PaymentID: id, UnusedHeight: p.height}}
+			p.findings[id] = PaymentFinding{Status: &txstatus.Status{State: txstatus.StateUnknown, PaymentID: id, UnusedHeight: p.height}}
 		case isUsed && height == 0:
-			p.findings[id] = paymentFinding{Failure: fmt.Errorf("%w: %s", sdkerr.ErrUsedInGenesis, id)}
+			p.findings[id] = PaymentFinding{Failure: fmt.Errorf("%w: %s", sdkerr.ErrUsedInGenesis, id)}
 		case isUsed && !p.isRecent(height) && p.failedHints[paymentHint{id: id, height: height}]:
-			p.findings[id] = paymentFinding{Failure: fmt.Errorf("%w: no endpoint of %s serves height %d, which used payment ID %s",
+			p.findings[id] = PaymentFinding{Failure: fmt.Errorf("%w: no endpoint of %s serves height %d, which used payment ID %s",
 				sdkerr.ErrPaymentUnproven, p.ledger.ID(), height, id)}
 		default:
 			isComplete = false
@@ -258,7 +258,7 @@ func (s *paymentSearch) recordPayments(block *chain.Block) {
 	for _, event := range chain.SelectEvents[*protocol.PaymentsRecorded](block) {
 		for _, record := range event.Payments {
 			if finding, isSearched := s.findings[record.PaymentID]; isSearched && finding.record == nil && record.Sender == s.sender {
-				s.findings[record.PaymentID] = paymentFinding{record: new(record), height: block.Height(), entryIndex: entryIndex}
+				s.findings[record.PaymentID] = PaymentFinding{record: new(record), height: block.Height(), entryIndex: entryIndex}
 			}
 			entryIndex++
 		}

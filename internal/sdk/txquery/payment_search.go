@@ -68,7 +68,7 @@ func FindPayments(ctx context.Context, l *chain.Ledger, sender protocol.Address,
 // SearchPayments returns the findings so far also with an error.
 func SearchPayments(
 	ctx context.Context, l *chain.Ledger, sender protocol.Address, ids []protocol.PaymentID,
-) (map[protocol.PaymentID]paymentFinding, error) {
+) (map[protocol.PaymentID]PaymentFinding, error) {
 	if len(ids) == 0 {
 		return nil, nil
 	}
@@ -100,7 +100,7 @@ type paymentSearch struct {
 	sender protocol.Address
 	// ids has no duplicates, and findings has a fixed key for each.
 	ids      []protocol.PaymentID
-	findings map[protocol.PaymentID]paymentFinding
+	findings map[protocol.PaymentID]PaymentFinding
 	// height is the tip, and attesters is the validator set that follows it.
 	height    uint64
 	attesters protocol.ValidatorSet
@@ -108,7 +108,8 @@ type paymentSearch struct {
 	mutex sync.Mutex
 }
 
-type paymentFinding struct {
+// PaymentFinding is what a search has determined about one payment ID.
+type PaymentFinding struct {
 	// record is the proven entry of the transaction that used the ID at height, or nil. entryIndex orders it within that block.
 	record     *protocol.RecordedPayment
 	height     uint64
@@ -132,10 +133,10 @@ func newPaymentSearch(ctx context.Context, l *chain.Ledger, sender protocol.Addr
 	if err != nil {
 		return nil, err
 	}
-	search := &paymentSearch{ledger: l, sender: sender, height: tip.Height(), findings: make(map[protocol.PaymentID]paymentFinding, len(ids))}
+	search := &paymentSearch{ledger: l, sender: sender, height: tip.Height(), findings: make(map[protocol.PaymentID]PaymentFinding, len(ids))}
 	for _, id := range ids {
 		if _, isListed := search.findings[id]; !isListed {
-			search.findings[id] = paymentFinding{}
+			search.findings[id] = PaymentFinding{}
 			search.ids = append(search.ids, id)
 		}
 	}
@@ -148,12 +149,12 @@ func newPaymentSearch(ctx context.Context, l *chain.Ledger, sender protocol.Addr
 }
 
 // addStatuses queries the transactions of the proven records in findings that have no status yet.
-func (s *paymentSearch) addStatuses(ctx context.Context, findings map[protocol.PaymentID]paymentFinding) error {
-	used := slices.DeleteFunc(slices.Collect(maps.Values(findings)), func(finding paymentFinding) bool {
+func (s *paymentSearch) addStatuses(ctx context.Context, findings map[protocol.PaymentID]PaymentFinding) error {
+	used := slices.DeleteFunc(slices.Collect(maps.Values(findings)), func(finding PaymentFinding) bool {
 		return finding.record == nil || finding.Status != nil
 	})
 	// Neighbors in a block share the proof of their inclusion.
-	slices.SortFunc(used, func(left, right paymentFinding) int {
+	slices.SortFunc(used, func(left, right PaymentFinding) int {
 		return cmp.Or(cmp.Compare(left.height, right.height), cmp.Compare(left.entryIndex, right.entryIndex))
 	})
 	references := make([]txstatus.Reference, len(used))

@@ -85,7 +85,7 @@ func reconcileCopies(
 	var settlements []*protocol.BatchSettled
 	query := &proofrelayv1.GetBatchEventsRequest{StreamId: id.StreamID, BatchIndex: id.BatchIndex}
 	// A failure only leaves settlements out.
-	_ = remote.SearchProof(ctx, l.Group, NewBatchEventsRequest(l, query, 0), func(answer batchEvents) remote.QuorumAction {
+	_ = remote.SearchProof(ctx, l.Group, NewBatchEventsRequest(l, query, 0), func(answer BatchEvents) remote.QuorumAction {
 		for _, block := range answer.blocks {
 			settlements = append(settlements, chain.SelectEvents[*protocol.BatchSettled](block)...)
 		}
@@ -101,6 +101,7 @@ func reconcileCopies(
 	return nil
 }
 
+// MatchesPacketsRoot reports whether the packets of sent are those that its header commits to.
 func MatchesPacketsRoot(sent *protocol.BatchSent) bool {
 	root, err := sent.Batch.ComputePacketsRoot(sent.Packets)
 	return err == nil && root == sent.Batch.PacketsRoot

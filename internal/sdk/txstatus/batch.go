@@ -8,6 +8,7 @@ import (
 // Batch holds one or more included transfers of the same batch.
 type Batch []*Status
 
+// GroupByBatch divides included transfers by their batch.
 func GroupByBatch(transfers []*Status) map[protocol.BatchID]Batch {
 	batches := make(map[protocol.BatchID]Batch)
 	for _, status := range transfers {
@@ -16,10 +17,14 @@ func GroupByBatch(transfers []*Status) map[protocol.BatchID]Batch {
 	return batches
 }
 
+// IsSaved reports whether status is in StateSaved.
 func IsSaved(status *Status) bool { return status.State == StateSaved }
 
+// IsUnsettled reports whether the state of status can still change.
 func IsUnsettled(status *Status) bool { return !status.State.IsFinal() }
 
+// ApplyReceipt credits each saved transfer whose bit is set in credited, and marks the other saved ones as declined.
+// milestone is zero if the receipt comes from state and not from a block.
 func (b Batch) ApplyReceipt(credited protocol.Bitmap, milestone Milestone) {
 	for _, status := range b {
 		isCredited := credited.IsSet(status.PacketIndex)
@@ -33,6 +38,7 @@ func (b Batch) ApplyReceipt(credited protocol.Bitmap, milestone Milestone) {
 	}
 }
 
+// ApplySettlement acknowledges or refunds the transfers that settled lists. milestone is the block of settled.
 func (b Batch) ApplySettlement(settled *protocol.BatchSettled, milestone Milestone) {
 	for _, status := range b {
 		switch {
@@ -46,6 +52,7 @@ func (b Batch) ApplySettlement(settled *protocol.BatchSettled, milestone Milesto
 	}
 }
 
+// RecordDeclines stores header in each transfer that received, an event of that block, did not credit before its timeout.
 func (b Batch) RecordDeclines(received *protocol.BatchReceived, header *lightclient.Header) {
 	for _, status := range b {
 		if !received.Credited.IsSet(status.PacketIndex) && header.Height() < status.Packet.TimeoutHeight {

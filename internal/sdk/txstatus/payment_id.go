@@ -37,6 +37,7 @@ func DecodePayment(r Reference) *protocol.Transaction {
 	return nil
 }
 
+// NewConflictError returns the ErrPaymentConflict that names winner.
 func NewConflictError(winner *Status) error {
 	return fmt.Errorf("%w: %s %s at height %d", sdkerr.ErrPaymentConflict, winner.Kind, winner.ID, winner.Included.Height)
 }

@@ -53,6 +53,7 @@ func CheckSignatures(signed protocol.SignedTransaction) error {
 	return nil
 }
 
+// DecodeReference is NewReference without the check of the signatures.
 func DecodeReference(signed protocol.SignedTransaction) (Reference, error) {
 	transaction, err := protocol.DecodeTransaction(signed)
 	if err != nil {

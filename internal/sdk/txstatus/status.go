@@ -59,6 +59,7 @@ type Milestone struct {
 	FeeReceiver protocol.Address
 }
 
+// NewMilestone returns the Milestone of the block of header, without a FeeReceiver.
 func NewMilestone(header *lightclient.Header) Milestone {
 	return Milestone{Height: header.Height(), Time: header.CommitTime()}
 }
@@ -128,6 +129,7 @@ type Status struct {
 	Refundable bool
 }
 
+// NewIncludedStatus returns the status of entry, which the block included lists. SetPacket must complete that of a transfer.
 func NewIncludedStatus(entry protocol.IncludedTransaction, included Milestone) *Status {
 	state := StateExecuted
 	if entry.Kind == protocol.OperationCancelPayment {
@@ -177,11 +179,13 @@ func SetState(s *Status, state State) {
 	s.Refundable = false
 }
 
+// SetUndetermined puts s in StateUndetermined because of cause.
 func SetUndetermined(s *Status, cause error) {
 	SetState(s, StateUndetermined)
 	SetCause(s, cause)
 }
 
+// SetCause sets s.Cause, and derives s.HistoryIncomplete from it.
 func SetCause(s *Status, cause error) {
 	s.Cause = cause
 	s.HistoryIncomplete = errors.Is(cause, sdkerr.ErrHistoryPruned)

@@ -8,5 +8,5 @@
 // Invariants:
 //   - The status of a wait never returns to an earlier stage, although its watches and queries overlap.
 //   - A watch advances the stage only with a proof. A claim without one, such as a rejection, starts a query.
-//   - No single endpoint can end a wait with an error. The failure of a watch only moves the wait to another endpoint.
+//   - The failure of a watch never ends a wait. It only moves the wait to another endpoint, or starts a query.
 package txwait

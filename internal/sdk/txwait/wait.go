@@ -27,6 +27,7 @@ type WaitOptions struct {
 	OnRetry func(cause error)
 }
 
+// ReportRetry passes cause to o.OnRetry, unless either is nil.
 func ReportRetry(o WaitOptions, cause error) {
 	if cause != nil && o.OnRetry != nil {
 		o.OnRetry(cause)

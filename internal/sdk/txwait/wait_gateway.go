@@ -67,7 +67,7 @@ func (g *gatewayWatch) buildRequest() {
 		g.request.KnownState = max(g.request.GetKnownState(), proofrelayv1.TransactionState_TRANSACTION_STATE_PENDING)
 	}
 	if g.signed == nil || g.latest.Included.Height != 0 {
-		query := txquery.NewAbsenceTally(g.ledger, g.reference).BuildQuery()
+		query := txquery.BuildTransactionQuery(g.ledger, g.reference)
 		g.request.Id = query.GetId()
 		g.request.FirstValidHeight = query.GetFirstValidHeight()
 		g.request.ValidUntilHeight = query.GetValidUntilHeight()

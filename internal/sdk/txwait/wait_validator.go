@@ -93,7 +93,7 @@ func getFirstValidator(l *chain.Ledger) *remote.Endpoint {
 
 func (w *waiter) pollInclusion(ctx context.Context, validator *remote.Endpoint, known *txstatus.Status) (*txstatus.Status, error) {
 	search := txquery.NewInclusionSearch(w.ledger, []txstatus.Reference{w.reference})
-	query := txquery.NewAbsenceTally(w.ledger, w.reference).BuildQuery()
+	query := txquery.BuildTransactionQuery(w.ledger, w.reference)
 	query.WaitMs = uint32(chain.LongPollDuration.Milliseconds())
 	_, err := callValidator(ctx, w.ledger, validator, search.NewRequest(w.reference.ID, query))
 	switch status := search.Proven[w.reference.ID].Load(); {
