@@ -23,8 +23,9 @@ const (
 	maxCheckpointOperations = 10_000_000
 	// blockOperations is the fixed cost of replaying a block.
 	blockOperations = 200
-	// selectionsPerInterval is the rate at which heights are selected in the second half of an interval.
-	selectionsPerInterval = 4
+	// selectionsPerInterval is the rate at which heights are selected in the second half of an interval. Selections are
+	// then three quarters of an interval apart on average.
+	selectionsPerInterval = 3
 	// A selected state waits for its write during at most maxHoldTime. It shares no memory with later states wherever
 	// those have changed, so a state of over maxCheckpointOperations entries also waits for at most maxHoldOperations.
 	maxHoldTime       = 2 * time.Minute
@@ -48,8 +49,9 @@ type checkpointer struct {
 	requests      chan *ledger.State
 	writeMutex    sync.Mutex
 
-	// intervalShare is the share of an interval that has passed since the latest selected height.
-	intervalShare float64
+	// blockCount and operationCount are totals since the latest selected height.
+	blockCount     uint64
+	operationCount int
 	// held is the selected state until the writer takes it, which it may once holdShare has fallen to 0.
 	held      *ledger.State
 	holdShare float64
@@ -86,18 +88,24 @@ func (c *checkpointer) recordBlock(result *ledger.Result) {
 // recordState updates the held state after a block of operationCount operations.
 func (c *checkpointer) recordState(state *ledger.State, height uint64, operationCount, entryCount int) {
 	intervalOperations := min(max(entryCount, minCheckpointOperations), maxCheckpointOperations)
-	blockShare := max(float64(operationCount)/float64(intervalOperations), 1/float64(c.maxBlockCount))
-	c.intervalShare += blockShare
+	computeShare := func(operationCount int, blockCount uint64) float64 {
+		return max(float64(operationCount)/float64(intervalOperations), float64(blockCount)/float64(c.maxBlockCount))
+	}
+	c.blockCount++
+	c.operationCount += operationCount
+	// The current state sets the interval, also for the earlier blocks, because its size is the cost of the write.
+	blockShare, intervalShare := computeShare(operationCount, 1), computeShare(c.operationCount, c.blockCount)
 	// A hold ends within half of an interval, and so by the next selection.
 	holdStep := max(2*blockShare, c.blockInterval.Seconds()/maxHoldTime.Seconds())
 	if entryCount > maxCheckpointOperations {
 		holdStep = max(holdStep, float64(operationCount)/maxHoldOperations)
 	}
 	c.holdShare -= holdStep
-	if c.intervalShare < 0.5 || (c.intervalShare < 1 && hashHeight(height) >= selectionsPerInterval*blockShare) {
+	// Only the part of a block that lies in the second half counts. A large block would otherwise always end the first half.
+	if intervalShare < 1 && hashHeight(height) >= selectionsPerInterval*min(blockShare, intervalShare-0.5) {
 		return
 	}
-	c.intervalShare = 0
+	c.resetCounts()
 	c.holdShare = 0
 	// The selected block counts, so that a hold of few large blocks can also be empty. A state that replaces an
 	// unwritten one is overdue.
@@ -106,6 +114,8 @@ func (c *checkpointer) recordState(state *ledger.State, height uint64, operation
 	}
 	c.held = state
 }
+
+func (c *checkpointer) resetCounts() { c.blockCount, c.operationCount = 0, 0 }
 
 // hashHeight returns a number in [0, 1) that is the same on all validators.
 func hashHeight(height uint64) float64 {
@@ -117,12 +127,14 @@ func countEntries(state *ledger.State) int {
 	return state.AccountCount() + state.ReplayIDCount() + state.Channels().LiveCounts().Packets
 }
 
-// computeCheckpointDelay moves the start of a large checkpoint to the second quarter of a slot of the slower ledger.
-// The slowest credits depend on the blocks around that slot's start, whose syncs would wait behind its writes.
+// computeCheckpointDelay moves the start of a large checkpoint to the middle sixth of a slot of the slower ledger. The slowest
+// credits depend on that ledger's block, on the faster ledger's block before it, and on the two after it that deliver
+// its transfers. Their syncs would wait behind the checkpoint's writes.
 func computeCheckpointDelay(slower protocol.Schedule, entryCount int, now time.Time) time.Duration {
-	quarter := slower.BlockInterval / 4
-	delay := slower.GetNextSlotTime(now.Add(-quarter)).Add(quarter).Sub(now)
-	if entryCount < minCheckpointOperations || delay > 3*quarter {
+	window := slower.BlockInterval / 6
+	offset := (slower.BlockInterval - window) / 2
+	delay := slower.GetNextSlotTime(now.Add(-offset)).Add(offset).Sub(now)
+	if entryCount < minCheckpointOperations || delay > slower.BlockInterval-window {
 		return 0
 	}
 	return delay
@@ -132,7 +144,7 @@ func computeCheckpointDelay(slower protocol.Schedule, entryCount int, now time.T
 func (c *checkpointer) replaceCheckpoints(importSnapshot func() error) error {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	c.intervalShare = 0
+	c.resetCounts()
 	c.held = nil
 	return importSnapshot()
 }

@@ -13,9 +13,9 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-func TestOnlyALargeCheckpointWaitsForTheSecondQuarterOfTheSlot(t *testing.T) {
+func TestOnlyALargeCheckpointWaitsForTheMiddleOfTheSlot(t *testing.T) {
 	schedule := protocol.Schedule{GenesisTime: time.Unix(0, 0), BlockInterval: 12 * time.Second}
-	for seconds, expectedSeconds := range map[int64]float64{24: 3, 26: 1, 27: 0, 29: 0, 30: 9, 35: 4} {
+	for seconds, expectedSeconds := range map[int64]float64{24: 5, 27: 2, 29: 0, 30: 0, 31: 10, 35: 6} {
 		now := time.Unix(seconds, 0)
 		require.InDelta(t, expectedSeconds, computeCheckpointDelay(schedule, minCheckpointOperations, now).Seconds(), 0)
 		require.Zero(t, computeCheckpointDelay(schedule, 1000, now))
@@ -27,7 +27,7 @@ func listCheckpoints(startHeight uint64) (selectedHeights, writeHeights []uint64
 	c := &checkpointer{maxBlockCount: math.MaxUint64, blockInterval: 2 * time.Second}
 	for height := startHeight + 1; height <= 20_000; height++ {
 		c.recordState(new(ledger.State), height, 5000+int(height%11)*1000, 5_000_000)
-		if c.intervalShare == 0 {
+		if c.blockCount == 0 {
 			selectedHeights = append(selectedHeights, height)
 		}
 		if c.held != nil && c.holdShare <= 0 {
@@ -51,6 +51,28 @@ func TestValidatorsSelectTheSameHeightsAndWriteThemAtDifferentTimes(t *testing.T
 		require.Equal(t, expectedHeights[len(expectedHeights)-comparedCount:], selectedHeights[len(selectedHeights)-comparedCount:])
 		require.NotEqual(t, firstWriteHeights[len(firstWriteHeights)-comparedCount:], writeHeights[len(writeHeights)-comparedCount:])
 	}
+}
+
+func TestLargeBlocksDoNotShortenTheInterval(t *testing.T) {
+	const entryCount, blockCount = 8_000_000, 10_000
+	for _, operationCount := range []int{100_000, 1_200_000, 2_400_000, 4_200_000} {
+		c := &checkpointer{maxBlockCount: math.MaxUint64, blockInterval: 12 * time.Second}
+		selectionCount := 0
+		for height := range uint64(blockCount) {
+			if c.recordState(new(ledger.State), height, operationCount, entryCount); c.blockCount == 0 {
+				selectionCount++
+			}
+		}
+		require.Greater(t, blockCount*operationCount/selectionCount, entryCount*7/10, "blocks of %d operations", operationCount)
+	}
+}
+
+func TestGrowingStateLengthensTheCurrentInterval(t *testing.T) {
+	c := &checkpointer{maxBlockCount: math.MaxUint64, blockInterval: 12 * time.Second}
+	c.recordState(new(ledger.State), 1, 490_000, 1_000_000)
+	c.recordState(new(ledger.State), 2, 1_100_000, 3_200_000)
+	c.recordState(new(ledger.State), 3, 1_100_000, 5_400_000)
+	require.Nil(t, c.held)
 }
 
 // A block of 100,000 transfers a second has a sixth of the interval of 7 million entries.
