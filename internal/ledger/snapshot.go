@@ -18,6 +18,8 @@ const (
 	SnapshotVersion = 2
 
 	snapshotBufferSize = 1 << 18
+	// typicalAccountBytes is the size of an account with a few denoms in a snapshot.
+	typicalAccountBytes = 64
 )
 
 var snapshotMagic = [4]byte{'P', 'R', 'S', 'S'}
@@ -51,6 +53,23 @@ func (s *State) WriteSnapshot(writer io.Writer) error {
 		}
 	}
 	return buffered.Flush()
+}
+
+// SizeEstimate is the disk space that a state can need without another transaction.
+type SizeEstimate struct {
+	// SnapshotBytes counts the accounts, the replay IDs and the unsettled batches, which are the parts that grow with the load.
+	SnapshotBytes uint64
+	// SettlementBytes is for the events of refunding every unsettled packet. An entry is smaller than its packet.
+	SettlementBytes uint64
+}
+
+// EstimateSize takes time per unsettled batch.
+func (s *State) EstimateSize() SizeEstimate {
+	batchBytes := s.channels.EstimateBatchBytes()
+	return SizeEstimate{
+		SnapshotBytes:   uint64(s.AccountCount()*typicalAccountBytes+s.ReplayIDCount()*idPrefixSize) + batchBytes,
+		SettlementBytes: batchBytes,
+	}
 }
 
 func (m *metadata) getSnapshotVersion() uint32 {

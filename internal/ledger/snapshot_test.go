@@ -34,6 +34,37 @@ func TestRestoredStateExecutesLaterBlocksIdentically(t *testing.T) {
 	})
 }
 
+func TestSizeEstimateCoversABacklogAndItsRefunds(t *testing.T) {
+	pair := ledgertest.NewPair(t, ledgertest.Options{})
+	pair.RelayUntilIdle()
+	source := pair.Kestrel
+	initial := source.State()
+	transfers := make([]protocol.SignedTransaction, 1500)
+	for index := range transfers {
+		transfer := source.BuildTransfer(1)
+		transfer.TimeoutHeight = pair.Osprey.Height() + 2
+		transfers[index] = source.SignOperation(0, transfer)
+	}
+	backlog := source.CommitTransactions(transfers...)
+	estimate := backlog.State.EstimateSize()
+	growth := len(encodeSnapshot(t, backlog.State)) - len(encodeSnapshot(t, initial))
+	require.InEpsilon(t, growth, estimate.SnapshotBytes-initial.EstimateSize().SnapshotBytes, 0.02)
+
+	pair.Osprey.CommitEmptyBlocks(3)
+	pair.RelayUntilIdle()
+	refundCount, eventBytes := 0, uint64(0)
+	for height := backlog.State.Height() + 1; height <= source.Height(); height++ {
+		block := source.GetBlock(height)
+		refundCount += block.Counts.RefundedPackets
+		for _, event := range block.Events {
+			eventBytes += uint64(len(event.Body))
+		}
+	}
+	require.Equal(t, len(transfers), refundCount)
+	require.Less(t, eventBytes, estimate.SettlementBytes)
+	require.Zero(t, source.State().EstimateSize().SettlementBytes)
+}
+
 // requireEverySnapshotContinues executes each block on the restored state of its parent.
 func requireEverySnapshotContinues(t *testing.T, host *ledgertest.Ledger) {
 	for height := range host.Height() {

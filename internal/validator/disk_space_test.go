@@ -34,6 +34,7 @@ func TestLedgerRefusesPaymentsButContinuesWhileDisksAreBelowTheirReserves(t *tes
 	startNodes(c.nodes...)
 	waitForHeight(3, c.nodes...)
 	waitForRefusal(1, c.nodes[0])
+	require.Greater(t, c.nodes[0].getMetric("proofrelay_disk_reserve_bytes"), 2e9, "the reserve omits the state, which has no checkpoint yet")
 	c.sendPayment()()
 
 	isFull[1].Store(true)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/proofrelay/proofrelay/internal/archive"
 	"github.com/proofrelay/proofrelay/internal/fileio/durablefile"
+	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/internal/validator/catchup"
 	"github.com/proofrelay/proofrelay/internal/validator/consensus"
 	"github.com/proofrelay/proofrelay/internal/validator/diskreserve"
@@ -153,16 +154,14 @@ func (n *node) newDiskGuard() *diskreserve.Guard {
 	return diskreserve.NewGuard(options)
 }
 
-// computeDiskReserve includes room for the next checkpoint, which is written before the oldest one is deleted.
+// computeDiskReserve adds what the validator may have to write even if the ledger accepts no other payment: checkpoints of
+// the current state, and the refunds of its backlog.
 func (n *node) computeDiskReserve() uint64 {
-	byteCount := n.config.GetDiskReserveBytes()
-	if heights := n.store.ListCheckpoints(); len(heights) > 0 {
-		if checkpoint, err := n.store.OpenCheckpoint(heights[0]); err == nil {
-			defer checkpoint.Close()
-			byteCount += uint64(checkpoint.Size())
-		}
+	var estimate ledger.SizeEstimate
+	if latest := n.tip.Latest(); latest != nil {
+		estimate = latest.State.EstimateSize()
 	}
-	return byteCount
+	return n.config.GetDiskReserveBytes() + n.store.ComputeCheckpointSpace(estimate.SnapshotBytes) + estimate.SettlementBytes
 }
 
 func (n *node) watchStore(ctx context.Context) error {

@@ -28,6 +28,17 @@ func (s *State) WriteSnapshot(writer io.Writer) error {
 	return nil
 }
 
+// batchOverheadBytes exceeds what a snapshot has for a batch besides its body: the header, the bitmap and the commitment.
+const batchOverheadBytes = 384
+
+// EstimateBatchBytes returns about the size of the unsettled outgoing batches in a snapshot. It takes time per batch.
+func (s *State) EstimateBatchBytes() (byteCount uint64) {
+	for _, batch := range s.batches.All() {
+		byteCount += batchOverheadBytes + uint64(len(batch.Body))
+	}
+	return byteCount
+}
+
 // ReadSnapshot consumes exactly the bytes that WriteSnapshot wrote, and recomputes the root from
 // them and hostDigest. The caller must compare that root with a trusted one before any other use.
 func ReadSnapshot(reader io.Reader, hostDigest protocol.Hash) (*State, error) {

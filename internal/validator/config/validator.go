@@ -54,7 +54,7 @@ type Validator struct {
 	// AllowHistoryLoss is the operator's consent to the deletion of history of which no other copy may exist. It is a
 	// separate key because the files that releases up to 0.3.0 generated have a HistoryRetention that nobody chose.
 	AllowHistoryLoss bool `toml:"allow_history_loss,omitempty"`
-	// DiskReserveMegabytes, plus the size of a checkpoint, is the free space below which new payments are refused.
+	// DiskReserveMegabytes, plus the space for checkpoints and for refunds, is the free space below which new payments are refused.
 	// 0 selects defaultDiskReserveMegabytes.
 	DiskReserveMegabytes uint32 `toml:"disk_reserve_megabytes,omitempty"`
 	// BlockBodies has no effect. Files that release 0.1.0 generated have the key.

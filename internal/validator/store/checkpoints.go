@@ -79,6 +79,25 @@ func (s *Store) OpenCheckpoint(height uint64) (checkpoint *Checkpoint, err error
 	return checkpoint, err
 }
 
+// ComputeCheckpointSpace returns the free space that any number of further checkpoints need, if each has estimatedBytes or
+// the size of the newest one. They replace the retained ones, and each is written before the oldest one is deleted.
+func (s *Store) ComputeCheckpointSpace(estimatedBytes uint64) uint64 {
+	var storedBytes uint64
+	for index, height := range s.ListCheckpoints() {
+		checkpoint, err := s.OpenCheckpoint(height)
+		if err != nil {
+			continue // A replaced or damaged file frees no known space.
+		}
+		size := uint64(checkpoint.Size())
+		_ = checkpoint.Close() // It was only read.
+		if index == 0 {
+			estimatedBytes = max(estimatedBytes, size)
+		}
+		storedBytes += min(size, estimatedBytes)
+	}
+	return (retainedCheckpointCount+1)*estimatedBytes - storedBytes
+}
+
 // ImportSnapshot atomically continues the log at a verified snapshot above
 // LatestHeight. block needs only Height, Time and SignedHeader, changes are the validator set changes
 // up to it, and write writes the state. It deletes no block and no event.

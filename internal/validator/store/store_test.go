@@ -238,6 +238,26 @@ func TestOpenCheckpointSurvivesItsReplacement(t *testing.T) {
 	require.Equal(t, buildState(5), state)
 }
 
+func TestCheckpointSpaceCoversTheGrowthOfEveryRetainedCheckpoint(t *testing.T) {
+	s := openStore(t, buildOptions(vfs.NewMem(), 0))
+	finalizeBlocks(t, s, 4)
+	writeCheckpoint := func(height uint64, size int) {
+		require.NoError(t, s.WriteCheckpoint(height, func(output io.Writer) error {
+			_, err := output.Write(make([]byte, size))
+			return err
+		}))
+	}
+	require.EqualValues(t, 300, s.ComputeCheckpointSpace(100))
+	writeCheckpoint(1, 100)
+	writeCheckpoint(2, 300)
+	require.EqualValues(t, 3*700-300-100, s.ComputeCheckpointSpace(700))
+	require.EqualValues(t, 3*300-300-100, s.ComputeCheckpointSpace(0), "the newest checkpoint corrects a low estimate")
+	writeCheckpoint(3, 300)
+	require.EqualValues(t, 300, s.ComputeCheckpointSpace(300))
+	writeCheckpoint(4, 50)
+	require.EqualValues(t, 50, s.ComputeCheckpointSpace(50), "the larger file is deleted only after the next write")
+}
+
 func TestAbandonedCheckpointLeavesNoFile(t *testing.T) {
 	memory := vfs.NewMem()
 	s := openStore(t, buildOptions(memory, 0))
