@@ -36,8 +36,6 @@ after it, and for a row that had been paid by ID. The first draft of the rule us
 | Where does the search go after a failover of the database? | A revision counter made the payer exit. | Each commit marks exactly the heights that it has read, so an older copy only leaves others unread. |
 | Does the seccomp filter go? | It also protects `transfer` and `send` without an ID. | It stays. |
 
-## What is still open
+## The two ledgers
 
-Two runs without `--ledger` and with separate state directories can pay one ID on both ledgers in one case: the key has no funds on the first ledger, a run's payment
-is pending on the second, and the key is then funded on the first. A run on the first ledger could exclude that only by knowing that its funds are older than a transaction's validity.
-No endpoint proves an old balance, and waiting two minutes would apply to every key with funds on both ledgers. `TestKnownBugPayoutPaysOnBothLedgersAfterAFirstDeposit` shows it.
+[The ledger of a run without `--ledger`](payout-default-ledger.md) describes how two runs choose one ledger, and what is still open.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bufio"
 	"fmt"
 	"os/exec"
 	"path/filepath"
@@ -57,11 +58,53 @@ func TestPayoutWithoutLedgerFlagPaysFromOneLedger(t *testing.T) {
 	l := startTwoLedgerTest(t)
 	l.requireExit(console.ExitUsage, "pass --ledger osprey", t.TempDir(), formatPayoutRow("1", "osprey"))
 
-	// A key with funds only on the second ledger needs no flag.
-	keyPath := filepath.Join(t.TempDir(), "carol.key")
-	l.runCommand("keys new " + keyPath + " --unencrypted")
-	l.runCommand("send " + l.runCommand("keys address "+keyPath+" --ledger osprey") + " 100 uosp --wait --key " + l.GetAccountKeyPath("alice"))
-	l.requireExit(0, "1 of 1", t.TempDir(), formatPayoutRow("1", "osprey"), "--key", keyPath)
+	// A key with funds only on the second ledger needs no flag. Its first run there records that before it signs a row.
+	keyPath := l.createKey()
+	l.fundKey(keyPath, "osprey", "uosp")
+	l.requireExit(0, "Recording on ledger osprey", t.TempDir(), formatPayoutRow("1", "osprey"), "--key", keyPath)
+	l.requireExit(0, "1 of 1", t.TempDir(), formatPayoutRow("2", "osprey"), "--key", keyPath)
+	statuses, err := l.Osprey.FindPayments(t.Context(), devnettest.LoadKey(t, keyPath).Address(),
+		[]protocol.PaymentID{protocol.DerivePaymentID(payoutfile.ClaimIdentifier), protocol.DerivePaymentID("1")})
+	require.NoError(t, err)
+	require.Equal(t, client.StateCancelled, statuses[0].State)
+	require.Less(t, statuses[0].Included.Height, statuses[1].Included.Height)
+
+	// Another run may have a pending payment of id 3 on the second ledger when the key gets funds on the first.
+	l.fundKey(keyPath, "kestrel", "uusd")
+	l.requireExit(console.ExitUsage, "has selected ledger osprey", t.TempDir(), formatPayoutRow("3", "kestrel"), "--key", keyPath)
+	l.requireExit(0, "1 of 1", t.TempDir(), formatPayoutRow("3", "kestrel"), "--key", keyPath, "--ledger", "kestrel")
+}
+
+// A payment that is pending on the first ledger can execute once the emptied account is funded again.
+func TestPayoutWithoutLedgerFlagWaitsAfterFundsLeftTheFirstLedger(t *testing.T) {
+	l := startTwoLedgerTest(t)
+	keyPath := l.createKey()
+	l.fundKey(keyPath, "osprey", "uosp")
+	l.fundKey(keyPath, "kestrel", "uusd")
+	l.runCommand("send " + protocol.FormatAddress("kestrel", protocol.Address{2}) + " all uusd --wait --key " + keyPath)
+	command := newPayoutRowsCommand(t, l.Network, t.TempDir(), formatPayoutRow("1", "osprey"), "--key", keyPath)
+	progress, err := command.StderrPipe()
+	require.NoError(t, err)
+	require.NoError(t, command.Start())
+	t.Cleanup(func() { _ = command.Wait() })
+	for lines := bufio.NewScanner(progress); lines.Scan(); {
+		if strings.Contains(lines.Text(), "Retrying") && strings.Contains(lines.Text(), "has had funds on ledger kestrel") {
+			return
+		}
+		t.Log(lines.Text())
+	}
+	t.Fatal("the run ended without waiting")
+}
+
+func (l twoLedgerTest) createKey() (path string) {
+	path = filepath.Join(l.t.TempDir(), "carol.key")
+	l.runCommand("keys new " + path + " --unencrypted")
+	return path
+}
+
+func (l twoLedgerTest) fundKey(path, ledgerID, denom string) {
+	address := protocol.FormatAddress(ledgerID, devnettest.LoadKey(l.t, path).Address())
+	l.runCommand("send " + address + " 100 " + denom + " --wait --key " + l.GetAccountKeyPath("alice"))
 }
 
 func (l twoLedgerTest) runCommand(commandLine string) string {

@@ -25,14 +25,13 @@ const otherLedgerPrefix = "other_ledger/"
 //
 //   - The other ledger attests that it has used none of the IDs.
 //   - No run on this host has signed one of them for the other ledger, unless that transaction has expired unused.
-//   - A run without --ledger pays from the second ledger only if the key has no funds on the first. Two such runs therefore
-//     choose one ledger, also on different hosts.
+//   - payoutfile.DefaultLedger permits a run without --ledger. Two such runs therefore choose one ledger, also on different hosts.
 type otherLedgerGuard struct {
 	*console.Printer
 	flags *payoutFlags
 	// selectingDenom has selected the paying ledger. It is empty with --ledger.
 	selectingDenom string
-	isSecondLedger bool
+	defaultLedger  payoutfile.DefaultLedger
 	// signedIDs has no Path if there is no state directory.
 	signedIDs payoutfile.SignedIDs
 	options   payout.Options
@@ -43,11 +42,18 @@ type otherLedgerGuard struct {
 }
 
 // newOtherLedgerGuard takes the flags of a run whose store is open.
-func newOtherLedgerGuard(app *console.Application, flags *payoutFlags, firstLedgerID, firstDenom string) *otherLedgerGuard {
+func newOtherLedgerGuard(app *console.Application, flags *payoutFlags, firstDenom string) *otherLedgerGuard {
 	other := flags.Ledger.Counterparty()
-	g := &otherLedgerGuard{Printer: &app.Printer, flags: flags, isSecondLedger: flags.Ledger.ID() != firstLedgerID}
+	g := &otherLedgerGuard{Printer: &app.Printer, flags: flags}
 	if flags.ledgerID == "" {
 		g.selectingDenom = firstDenom
+		g.defaultLedger = payoutfile.DefaultLedger{
+			Ledger: flags.Ledger, Signer: flags.Signer, Store: flags.Store, FeeDenom: firstDenom, MaxFeeMultiple: flags.MaxFeeMultiple,
+			OnClaim: func() {
+				g.PrintProgress("Recording on ledger %s that the key pays from there without --ledger. This takes one block and one fee, once per key.",
+					flags.Ledger.ID())
+			},
+		}
 	}
 	if flags.stateDirectory != "" {
 		path := filepath.Join(flags.stateDirectory, console.GetPublicKey(flags.Signer).String()+".signed")
@@ -67,18 +73,19 @@ func newOtherLedgerGuard(app *console.Application, flags *payoutFlags, firstLedg
 
 // checkEntries implements payout.Options.CheckUnpaid.
 func (g *otherLedgerGuard) checkEntries(ctx context.Context, entries []*payout.Entry) error {
-	// The funds are read first. If a payment has spent them, the lookup then finds it.
-	choiceErr := g.checkLedgerChoice(ctx)
-	if errors.Is(choiceErr, client.ErrUnavailable) {
-		return g.addLedgerHint(choiceErr)
-	}
+	var validUntilHeight uint64
 	ids := make([]string, len(entries))
 	signed := make([]payoutfile.SignedID, len(entries))
 	for index, entry := range entries {
-		ids[index] = entry.ID
+		ids[index], validUntilHeight = entry.ID, max(validUntilHeight, entry.ValidUntilHeight)
 		signed[index] = payoutfile.SignedID{
 			PaymentID: protocol.DerivePaymentID(g.flags.NormalizeID(entry.ID)), ValidUntilHeight: entry.ValidUntilHeight, Text: entry.ID,
 		}
+	}
+	// The choice is checked first. If a payment has spent the key's funds on the other ledger, the lookup then finds it.
+	choiceErr := g.checkLedgerChoice(ctx, validUntilHeight)
+	if errors.Is(choiceErr, client.ErrUnavailable) {
+		return g.addLedgerHint(choiceErr)
 	}
 	unusedHeight, err := g.checkUnusedIDs(ctx, ids)
 	if err = cmp.Or(err, choiceErr); err != nil || g.signedIDs.Path == "" {
@@ -96,25 +103,20 @@ func (g *otherLedgerGuard) addLedgerHint(err error) error {
 }
 
 // checkLedgerChoice refuses a run without --ledger if the other ledger could pay too.
-func (g *otherLedgerGuard) checkLedgerChoice(ctx context.Context) error {
+func (g *otherLedgerGuard) checkLedgerChoice(ctx context.Context, validUntilHeight uint64) error {
 	if g.selectingDenom == "" {
 		return nil
 	}
-	other := g.options.Ledger
-	parameters, err := other.GetParameters(ctx)
+	parameters, err := g.options.Ledger.GetParameters(ctx)
 	if err != nil {
 		return err
 	}
 	if parameters.FindDenom(g.selectingDenom) != nil {
 		return console.NewUsageError("both ledgers have denom %q; pass --ledger to select the paying one", g.selectingDenom)
 	}
-	if !g.isSecondLedger {
-		return nil
-	}
-	balances, err := other.GetBalances(ctx, console.GetPublicKey(g.flags.Signer).Address())
-	if err == nil && len(balances.Coins) > 0 {
-		return console.NewUsageError("the key also has funds on ledger %s, where another run may be paying these ids; pass --ledger %s to pay from %[2]s",
-			other.ID(), g.flags.Ledger.ID())
+	err = g.defaultLedger.CheckChoice(ctx, validUntilHeight)
+	if errors.Is(err, payoutfile.ErrLedgerRequired) {
+		return console.NewUsageError("%v; pass --ledger %s to pay from %[2]s", err, g.flags.Ledger.ID())
 	}
 	return err
 }

@@ -53,7 +53,7 @@ func NewPayoutCommand(app *console.Application) *cobra.Command {
 	options.key.AddFlags(command)
 	options.wait.AddTimeoutFlag(command)
 	app.AddLedgerFlag(command, &options.ledgerID,
-		"`ID` of the paying ledger (default: the ledger that has the first row's denom; a key with funds on both needs it to pay from the second)")
+		"`ID` of the paying ledger (default: the ledger that has the first row's denom; a key that pays from both may need it)")
 	paymentcmd.AddConfirmUnusualFlag(command, &options.ConfirmUnusual)
 	paymentcmd.AddMaxFeeMultipleFlag(command, &options.MaxFeeMultiple)
 	flags := command.Flags()
@@ -118,7 +118,7 @@ func newHistoryPrinter(app *console.Application, ledger *client.Ledger) func(hei
 }
 
 // openPayer imports the journals, and records the rows of listing. If it refuses those, it returns the payer too.
-func openPayer(app *console.Application, listing payoutfile.Listing, firstLedgerID string, options *payoutFlags) (*payout.Payer, error) {
+func openPayer(app *console.Application, listing payoutfile.Listing, options *payoutFlags) (*payout.Payer, error) {
 	ids, err := migrate.LoadDistinctIDs(options.Store, payoutfile.NormalizeID)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", options.storePath, err)
@@ -129,7 +129,7 @@ func openPayer(app *console.Application, listing payoutfile.Listing, firstLedger
 		app.PrintProgress("Comparing %d new ids with %d payments of earlier releases that the store lacks. To avoid this, first run "+
 			"their files again, or pass --first-height.", rowCount, paymentCount)
 	}
-	options.CheckUnpaid = newOtherLedgerGuard(app, options, firstLedgerID, listing.Withdrawals[0].Denom).checkEntries
+	options.CheckUnpaid = newOtherLedgerGuard(app, options, listing.Withdrawals[0].Denom).checkEntries
 	payer, err := payout.Open(options.Options)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", options.storePath, err)
@@ -210,7 +210,7 @@ func runPayout(ctx context.Context, app *console.Application, path string, optio
 	defer file.Close()
 	options.Store = file
 	listing := payoutfile.Listing{Path: path, Withdrawals: withdrawals, AllowRepeats: options.AllowRepeats}
-	payer, err := openPayer(app, listing, network.Ledgers[0].ID, options)
+	payer, err := openPayer(app, listing, options)
 	if err = addPayoutHint(err); payer == nil {
 		return err
 	}
