@@ -40,6 +40,8 @@ func TestPaymentsOfRelease030AreNotRepeated(t *testing.T) {
 	runPayout(exitUnavailable, "need protocol version 4 on both ledgers, but ledger kestrel", "new.csv")
 	n.upgradeLedger("kestrel")
 	runPayout(exitUnavailable, "but ledger osprey", "new.csv --ledger kestrel")
+	_, importError := n.runWithExitCode(exitUnavailable, "custody --config "+n.writeFile("early.toml", n.formatCustodyConfig("early.db", "127.0.0.1:0", true)))
+	require.Regexp(t, "import.exchange_database: .* need protocol version 4 on both ledgers, but ledger osprey", importError)
 	n.runCommand("devnet up")
 	n.requireVersionCount(protocol.LatestVersion, 2)
 

@@ -23,6 +23,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/custody/withdrawals"
 	"github.com/proofrelay/proofrelay/internal/migrate"
 	"github.com/proofrelay/proofrelay/internal/sdk/chain"
+	"github.com/proofrelay/proofrelay/payout"
 	"github.com/proofrelay/proofrelay/payout/store"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -63,6 +64,12 @@ func ImportOnce(ctx context.Context, db *database.DB, source string, ledger *cli
 	}
 	if isRegistered {
 		return false, errors.New("the hot wallet is already a registered address, so its deposits could be reported twice; import into a new database")
+	}
+	// The import happens once, and before version 4 the service cannot pay, so the exchange would have to run again.
+	for _, checked := range []*client.Ledger{ledger, ledger.Counterparty()} {
+		if _, err := payout.QueryFirstPaymentIDHeight(ctx, checked); err != nil {
+			return false, err
+		}
 	}
 	tables, err := readTables(ctx, source)
 	if err != nil {
