@@ -42,6 +42,12 @@ were accepted, so it misses a later payment. The case has also become wider: 0.3
 of an edited row. Now an executed payment of an unchanged row is repeated. `TestKnownBugPayoutRepeatsALatePaymentOfRelease020` shows that.
 With the released 0.2.0 binary on an upgraded devnet, a row of 1,000 was paid twice, unless the journal of 0.2.0 was beside the file.
 A search without an end would find it, but would make every run read every block again.
+It would also miss the other order, in which 0.2.0 repeats a payment that has a payment ID.
+
+A second attempt looked for something that only 0.2.0 sends, which version 4 could refuse as it refuses the announcement of 0.3.0. There is none.
+The nonce is a hash of an `id` that the transaction need not contain. Only the example exchange puts the ID into the memo, so a rule on nonces would stop that program and not `payout`.
+The expiry is the end of a signing window, but so is that of one in 60 wallet transactions on Kestrel and one in 10 on Osprey.
+The only unusual query is that for the summary of a past block, which wallets of 0.3.0 and 0.4.0 also send to compute a timeout.
 
 ## The replaced validator tests
 
