@@ -107,10 +107,9 @@ func (l twoLedgerTest) fundKey(path, ledgerID, denom string) {
 	l.runCommand("send " + address + " 100 " + denom + " --wait --key " + l.GetAccountKeyPath("alice"))
 }
 
-func (l twoLedgerTest) runCommand(commandLine string) string {
-	output, err := exec.CommandContext(l.t.Context(), l.Executable, append(strings.Fields(commandLine), "--network", l.NetworkPath())...).Output()
+func (l twoLedgerTest) runCommand(commandLine string) {
+	_, err := exec.CommandContext(l.t.Context(), l.Executable, append(strings.Fields(commandLine), "--network", l.NetworkPath())...).Output()
 	require.NoError(l.t, err, commandLine)
-	return strings.TrimSpace(string(output))
 }
 
 func TestPayoutRefusesADenomThatGovernanceListedOnBothLedgers(t *testing.T) {
