@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
@@ -233,4 +234,24 @@ func TestSilentRetiredHostsHideNoTransferOfAGateway(t *testing.T) {
 	status, err := n.kestrel.sdk.GetInclusion(n.ctx, client.Reference{ID: reference.ID})
 	require.NoError(t, err)
 	require.Equal(t, client.StateSaved, status.State)
+}
+
+// A gateway of release 0.3.0 refuses a block that it may still copy with this header. A client must not skip that block.
+func TestRefusalWithAFailedUpstreamIsNoGap(t *testing.T) {
+	n := startVersion3Network(t)
+	n.commitDeposits()
+	n.publishBlocks()
+	injectFault(n.kestrel.validators, hideBlocks(1))
+	_, err := n.readDepositIDs()
+	require.ErrorIs(t, err, client.ErrHistoryPruned)
+
+	injectFault(n.kestrel.validators[:1], func(ctx context.Context, response proto.Message) error {
+		err := hideBlocks(1)(ctx, response)
+		if refusal, isRefusal := errors.AsType[*connect.Error](err); isRefusal {
+			refusal.Meta().Set("Proofrelay-Upstream-Failed", "true")
+		}
+		return err
+	})
+	_, err = n.readDepositIDs()
+	require.ErrorIs(t, err, client.ErrArchiveUnavailable)
 }

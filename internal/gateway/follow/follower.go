@@ -30,6 +30,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/gateway/index"
 	"github.com/proofrelay/proofrelay/internal/gateway/upstream"
+	"github.com/proofrelay/proofrelay/internal/migrate/oldgaps"
 	"github.com/proofrelay/proofrelay/internal/sdk/remote"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -98,8 +99,7 @@ type Follower struct {
 	isIndexingStoredBlocks atomic.Bool
 	// unservedHeights holds the heights that were still missing after the last pass.
 	unservedHeights atomic.Pointer[eventlog.Ranges]
-	// lostSettlements is true for each settlement whose batch no upstream has. It is immutable once it is stored.
-	lostSettlements atomic.Pointer[map[*protocol.BatchSettled]bool]
+	oldHistory      oldgaps.Recovery
 	// recentSlot is held while recent blocks are copied, or blocks are removed.
 	recentSlot *semaphore.Weighted
 	// hasAccumulator is used only by syncFiles.
@@ -119,6 +119,9 @@ func New(options Options) *Follower {
 	f.tip.Store(&Tip{Replaced: make(chan struct{})})
 	f.head.Store(&Tip{Replaced: make(chan struct{}), completed: make(chan struct{})})
 	close(f.GetHead().completed)
+	f.oldHistory.Options = oldgaps.Options{
+		Source: options.Source, Index: options.Index, HasRetention: options.Retention > 0, CopyBackward: f.copyBackward, LogFailure: f.logDownloadFailure,
+	}
 	f.recentSlot = semaphore.NewWeighted(1)
 	f.unservedHeights.Store(new(eventlog.Ranges))
 	f.hasAccumulator = options.Source.Identity().GenesisVersion >= protocol.Version4

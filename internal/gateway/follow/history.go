@@ -13,7 +13,6 @@ import (
 	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/gateway/upstream"
 	"github.com/proofrelay/proofrelay/internal/poll"
-	"github.com/proofrelay/proofrelay/internal/sdk/sdkerr"
 )
 
 // Every height below the tip that the index lacks is pending, whatever the cause: a new or restored directory, an
@@ -21,9 +20,8 @@ import (
 // indexes whatever that archive has. Passes repeat until nothing is pending, and queries of those heights get a retryable
 // error meanwhile.
 //
-// There are two exceptions. A gateway with a retention needs no expired block. And nodes could delete the last copy of
-// a block before protocol version 4: once every upstream has answered that it lacks such a block, the height is recorded
-// as an old gap. Passes still ask for it.
+// There are two exceptions. A gateway with a retention needs no expired block. And a network that began before protocol
+// version 4 can have permanent gaps, which package oldgaps finds.
 
 const (
 	syncInterval     = time.Second
@@ -37,6 +35,11 @@ const (
 // ListPendingHeights returns the heights up to the tip that the gateway still expects to index.
 func (f *Follower) ListPendingHeights() eventlog.Ranges {
 	return f.Index.GetRanges().Merge(f.Index.GetOldGaps()).Complement(f.getRetainedHeights())
+}
+
+// ListPendingBatchHeights is oldgaps.Recovery.ListPendingBatchHeights.
+func (f *Follower) ListPendingBatchHeights() eventlog.Ranges {
+	return f.oldHistory.ListPendingBatchHeights()
 }
 
 // ListCopyingHeights returns the pending heights, except those that a finished pass could not get.
@@ -187,10 +190,7 @@ func (f *Follower) runPass(ctx context.Context) error {
 	if err := f.indexDuring(ctx, func(ctx context.Context) error { return f.copySegments(ctx, archives, anchor, tip.Height) }); err != nil {
 		return err
 	}
-	oldGaps, err := f.copyOldBlocks(ctx, archives, anchor, tip.Height)
-	if err == nil {
-		err = f.explainSettlements(ctx, archives, anchor)
-	}
+	oldGaps, err := f.oldHistory.RunPass(ctx, archives, anchor, f.listMissingHeights().Intersect(eventlog.HeightRange{Last: tip.Height}))
 	if err != nil || ctx.Err() != nil {
 		return err
 	}
@@ -231,27 +231,4 @@ func (f *Follower) copySegments(ctx context.Context, archives *upstream.Archives
 		lastHeight = window.First - 1
 	}
 	return nil
-}
-
-// copyOldBlocks asks the upstreams' LedgerService for the missing blocks from before protocol version 4, since a node of that
-// time has no archive. It returns those that every upstream has said that it lacks.
-func (f *Follower) copyOldBlocks(
-	ctx context.Context, archives *upstream.Archives, anchor *archive.Anchor, lastHeight uint64,
-) (oldGaps eventlog.Ranges, _ error) {
-	if !anchor.IsBeforeAccumulator(lastHeight) {
-		lastHeight = anchor.Accumulator.FirstHeight - 1
-	}
-	bounds := eventlog.HeightRange{First: 1, Last: lastHeight}
-	missing := f.listMissingHeights().Intersect(bounds)
-	// The refusal of a gap's last height says nothing about the blocks that a node is converting, so they are requested apart.
-	for _, gap := range slices.Backward(slices.Concat(missing.Overlap(archives.Converting), missing.Overlap(archives.Converting.Complement(bounds)))) {
-		rest, downloadErr, err := f.copyBackward(ctx, gap)
-		if err != nil {
-			return nil, err
-		}
-		if errors.Is(downloadErr, sdkerr.ErrHistoryPruned) && archives.HasEveryUpstream {
-			oldGaps = oldGaps.Merge(archives.Claimed.Merge(archives.Converting).Complement(rest))
-		}
-	}
-	return oldGaps, nil
 }

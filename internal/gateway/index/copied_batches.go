@@ -58,19 +58,3 @@ func (x *Index) ListUnwrittenBatchHeights() (heights eventlog.Ranges) {
 	}
 	return heights
 }
-
-// FindDeliveredBatch returns batch with the packets of the counterparty's BatchReceived, or nil if none is stored.
-func (x *Index) FindDeliveredBatch(batch *protocol.BatchHeader) (*protocol.BatchSent, error) {
-	received, err := x.counterparty.FindDelivery(batch)
-	if errors.Is(err, eventlog.ErrPruned) || errors.Is(err, ErrDamaged) {
-		return nil, nil
-	}
-	if err != nil || received == nil {
-		return nil, err
-	}
-	// The counterparty's validators do not decide the balance changes of this ledger.
-	if root, err := batch.ComputePacketsRoot(received.Packets); err == nil && root == batch.PacketsRoot {
-		return &protocol.BatchSent{Batch: *batch, Packets: received.Packets}, nil
-	}
-	return nil, nil
-}

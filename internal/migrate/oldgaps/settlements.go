@@ -1,4 +1,4 @@
-package follow
+package oldgaps
 
 import (
 	"context"
@@ -6,6 +6,7 @@ import (
 
 	"github.com/proofrelay/proofrelay/internal/archive"
 	"github.com/proofrelay/proofrelay/internal/eventlog"
+	"github.com/proofrelay/proofrelay/internal/gateway/index"
 	"github.com/proofrelay/proofrelay/internal/gateway/upstream"
 	"github.com/proofrelay/proofrelay/internal/sdk/sdkerr"
 	"github.com/proofrelay/proofrelay/lightclient"
@@ -15,38 +16,38 @@ import (
 // explainSettlements stores the batches of settlements from before protocol version 4 whose saving blocks are lost or
 // expired. Such a settlement names no account or amount. Its batch is pending until it is stored, or until every upstream
 // has answered that it lacks the batch. A failed request changes neither.
-func (f *Follower) explainSettlements(ctx context.Context, archives *upstream.Archives, anchor *archive.Anchor) error {
+func (r *Recovery) explainSettlements(ctx context.Context, archives *upstream.Archives, anchor *archive.Anchor) error {
 	lost := make(map[*protocol.BatchSettled]bool)
-	for _, settled := range f.Index.ListUnexplainedSettlements() {
-		sent, err := f.Index.FindDeliveredBatch(&settled.Batch)
+	for _, settled := range r.Index.ListUnexplainedSettlements() {
+		sent, err := r.findDeliveredBatch(&settled.Batch)
 		if err != nil {
 			return err
 		}
 		if sent == nil {
-			sent, err = f.downloadSentBatch(ctx, archives, anchor, settled.Batch)
+			sent, err = r.downloadSentBatch(ctx, archives, anchor, settled.Batch)
 		}
 		if err != nil {
-			f.logDownloadFailure(settled.Batch.SourceHeight, err)
+			r.LogFailure(settled.Batch.SourceHeight, err)
 		}
 		if sent == nil {
-			lost[settled] = f.isBatchLost(settled) || (err == nil && archives.HasEveryUpstream && !archives.Converting.Contains(settled.Batch.SourceHeight))
-		} else if err := f.Index.AddCopiedBatch(sent); err != nil {
+			lost[settled] = r.isBatchLost(settled) || (err == nil && archives.HasEveryUpstream && !archives.Converting.Contains(settled.Batch.SourceHeight))
+		} else if err := r.Index.AddCopiedBatch(sent); err != nil {
 			return err
 		}
 	}
-	f.lostSettlements.Store(&lost)
+	r.lostSettlements.Store(&lost)
 	return nil
 }
 
-func (f *Follower) isBatchLost(settled *protocol.BatchSettled) bool {
-	lost := f.lostSettlements.Load()
+func (r *Recovery) isBatchLost(settled *protocol.BatchSettled) bool {
+	lost := r.lostSettlements.Load()
 	return lost != nil && (*lost)[settled]
 }
 
 // ListPendingBatchHeights returns the heights that sent the unexplained settlements' batches, except those of lost batches.
-func (f *Follower) ListPendingBatchHeights() (heights eventlog.Ranges) {
-	for _, settled := range f.Index.ListUnexplainedSettlements() {
-		if height := settled.Batch.SourceHeight; !f.isBatchLost(settled) {
+func (r *Recovery) ListPendingBatchHeights() (heights eventlog.Ranges) {
+	for _, settled := range r.Index.ListUnexplainedSettlements() {
+		if height := settled.Batch.SourceHeight; !r.isBatchLost(settled) {
 			heights = heights.Union(eventlog.HeightRange{First: height, Last: height})
 		}
 	}
@@ -54,16 +55,16 @@ func (f *Follower) ListPendingBatchHeights() (heights eventlog.Ranges) {
 }
 
 // downloadSentBatch returns neither a batch nor an error if every source has answered that it lacks batch.
-func (f *Follower) downloadSentBatch(
+func (r *Recovery) downloadSentBatch(
 	ctx context.Context, archives *upstream.Archives, anchor *archive.Anchor, batch protocol.BatchHeader,
 ) (*protocol.BatchSent, error) {
 	sent, errArchives := readArchivedBatch(ctx, archives, anchor, batch)
-	// Without a retention, copyOldBlocks has just asked the upstreams for the block.
-	if sent != nil || f.Retention == 0 {
+	// Without a retention, copyBlocks has just asked the upstreams for the block.
+	if sent != nil || !r.HasRetention {
 		return sent, errArchives
 	}
-	blocks, err := f.Source.DownloadBlocks(ctx, batch.SourceHeight, 1)
-	if errors.Is(err, sdkerr.ErrHistoryPruned) || errors.Is(err, lightclient.ErrUntrustedValidators) {
+	blocks, err := r.Source.DownloadBlocks(ctx, batch.SourceHeight, 1)
+	if errors.Is(err, sdkerr.ErrHistoryPruned) || errors.Is(err, lightsdkerr.ErrUntrustedValidators) {
 		return nil, errArchives
 	}
 	if err != nil {
@@ -96,6 +97,22 @@ func readArchivedBatch(ctx context.Context, archives *upstream.Archives, anchor 
 			sent, _ := event.(*protocol.BatchSent)
 			return sent, nil
 		}
+	}
+	return nil, nil
+}
+
+// findDeliveredBatch returns batch with the packets of the counterparty's BatchReceived, or nil if none is stored.
+func (r *Recovery) findDeliveredBatch(batch *protocol.BatchHeader) (*protocol.BatchSent, error) {
+	received, err := r.Index.Counterparty().FindDelivery(batch)
+	if errors.Is(err, eventlog.ErrPruned) || errors.Is(err, index.ErrDamaged) {
+		return nil, nil
+	}
+	if err != nil || received == nil {
+		return nil, err
+	}
+	// The counterparty's validators do not decide the balance changes of this ledger.
+	if root, err := batch.ComputePacketsRoot(received.Packets); err == nil && root == batch.PacketsRoot {
+		return &protocol.BatchSent{Batch: *batch, Packets: received.Packets}, nil
 	}
 	return nil, nil
 }
