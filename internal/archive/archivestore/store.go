@@ -1,4 +1,4 @@
-// Package archivestore writes a ledger's archive, reads it, and serves it. docs/archive.md specifies the files. A read checks
+// Package archivestore writes a ledger's archive, reads it, and serves it. docs/archive-format.md specifies the files. A read checks
 // that a record is intact and belongs to the ledger, but verifies no signature and no path.
 //
 // Blocks arrive in any order. Each is appended to the partial segment of its height, and is readable at once through an

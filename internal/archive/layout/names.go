@@ -1,5 +1,5 @@
 // Package layout defines the files of a ledger's archive: their names and their encodings. It verifies only checksums
-// and bounds. docs/archive.md specifies the format.
+// and bounds. docs/archive-format.md specifies the format.
 package layout
 
 import (

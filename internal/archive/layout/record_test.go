@@ -39,7 +39,7 @@ func TestKindIsCompressedOnlyWhileItsBodiesHalve(t *testing.T) {
 	}
 }
 
-// The expected bytes follow docs/archive.md. Changing them needs a new format version.
+// The expected bytes follow docs/archive-format.md. Changing them needs a new format version.
 func TestEncodingOfVersion1IsFixed(t *testing.T) {
 	event := buildEvent(protocol.EventBlockSummary, []byte("body"))
 	entriesHash := protocol.Hash{7}

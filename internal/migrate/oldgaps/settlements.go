@@ -64,7 +64,7 @@ func (r *Recovery) downloadSentBatch(
 		return sent, errArchives
 	}
 	blocks, err := r.Source.DownloadBlocks(ctx, batch.SourceHeight, 1)
-	if errors.Is(err, sdkerr.ErrHistoryPruned) || errors.Is(err, lightsdkerr.ErrUntrustedValidators) {
+	if errors.Is(err, sdkerr.ErrHistoryPruned) || errors.Is(err, lightclient.ErrUntrustedValidators) {
 		return nil, errArchives
 	}
 	if err != nil {

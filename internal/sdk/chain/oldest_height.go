@@ -5,13 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/internal/eventlog"
+	"github.com/proofrelay/proofrelay/internal/migrate/gapsearch"
 	"github.com/proofrelay/proofrelay/internal/sdk/remote"
 	"github.com/proofrelay/proofrelay/internal/sdk/sdkerr"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -19,9 +19,6 @@ import (
 
 // ReachabilityTimeout is how long FindOldestHeightFrom waits for each block.
 const ReachabilityTimeout = 5 * time.Second
-
-// maxProbedRanges bounds the requests that the false claims of one endpoint can cause in a search.
-const maxProbedRanges = 8
 
 // Gap is a range of blocks from before protocol version 4, possibly empty, of which no endpoint or archive can prove any.
 type Gap struct {
@@ -51,64 +48,38 @@ func (l *Ledger) FindOldestHeightFrom(ctx context.Context, minHeight uint64) (ui
 	return gap.NextHeight, err
 }
 
-func (l *Ledger) findGap(ctx context.Context, firstHeight uint64, needsAllAnswers bool) (gap Gap, _ error) {
+func (l *Ledger) findGap(ctx context.Context, firstHeight uint64, needsAllAnswers bool) (gap Gap, err error) {
 	timeout := ReachabilityTimeout
 	if needsAllAnswers {
 		timeout = remote.MaxDownloadDuration
 	}
-	// probeBlock moves missingHeight or gap.NextHeight to height.
-	var missingHeight uint64
-	probeBlock := func(height uint64) error {
+	probeBlock := func(height uint64) (isServed bool, _ error) {
 		probeCtx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		query := PageQuery{FirstHeight: height, MaxBlocks: 1, Kinds: []protocol.EventKind{protocol.EventBlockSummary}, MaxHedgeDelay: remote.HedgeDelay}
 		_, err := l.DownloadEncodedBlocks(probeCtx, query)
 		gap.HasUnverifiableBlocks = gap.HasUnverifiableBlocks || remote.IsUntrusted(err)
 		if remote.IsUntrusted(err) || errors.Is(err, sdkerr.ErrHistoryPruned) || (!needsAllAnswers && err != nil) {
-			missingHeight = height
-			return ctx.Err()
+			return false, ctx.Err()
 		}
-		gap.NextHeight = height
-		return err
+		return err == nil, err
 	}
-	if err := probeBlock(max(firstHeight, 1)); err != nil || missingHeight == 0 {
-		return gap, err
+	queryBounds := func(missingHeight uint64) (uint64, []eventlog.Ranges, error) {
+		anchor, err := l.getAnchor(ctx, missingHeight+1)
+		if err != nil {
+			return 0, nil, err
+		}
+		maxHeight := max(anchor.Header.Height(), missingHeight)
+		claims, err := l.ListClaims(ctx, missingHeight, min(timeout, 4*remote.RequestTimeout))
+		if !needsAllAnswers {
+			return maxHeight, claims, ctx.Err()
+		}
+		return cmp.Or(anchor.Accumulator.FirstHeight, maxHeight), claims, err
 	}
-	anchor, err := l.getAnchor(ctx, missingHeight+1)
-	if err != nil {
-		return Gap{}, err
-	}
-	if gap.NextHeight = max(anchor.Header.Height(), missingHeight); needsAllAnswers {
-		gap.NextHeight = cmp.Or(anchor.Accumulator.FirstHeight, gap.NextHeight)
-	}
-	// A bisection alone can miss a range between two gaps.
-	candidates, err := l.listClaimedBounds(ctx, missingHeight, min(timeout, 4*remote.RequestTimeout))
-	if !needsAllAnswers {
-		err = ctx.Err()
-	}
-	for index := 0; err == nil && index < len(candidates) && candidates[index] < gap.NextHeight; index++ {
-		err = probeBlock(candidates[index])
-	}
-	for height := gap.NextHeight - 1; err == nil && missingHeight+1 < gap.NextHeight; height = (missingHeight + gap.NextHeight) / 2 {
-		err = probeBlock(height)
-	}
-	if err != nil {
+	if gap.NextHeight, err = (gapsearch.Search{ProbeBlock: probeBlock, QueryBounds: queryBounds}).FindEnd(max(firstHeight, 1)); err != nil {
 		return Gap{}, err
 	}
 	return gap, nil
-}
-
-// listClaimedBounds returns, in ascending order, both ends of the ranges of ListClaims above missingHeight.
-func (l *Ledger) listClaimedBounds(ctx context.Context, missingHeight uint64, timeout time.Duration) (bounds []uint64, _ error) {
-	claims, err := l.ListClaims(ctx, missingHeight, timeout)
-	for _, ranges := range claims {
-		ranges = ranges.Intersect(eventlog.HeightRange{First: missingHeight + 1, Last: math.MaxUint64})
-		for _, heights := range ranges[:min(maxProbedRanges, len(ranges))] {
-			bounds = append(bounds, heights.First, heights.Last)
-		}
-	}
-	slices.Sort(bounds)
-	return slices.Compact(bounds), err
 }
 
 // ListClaims returns the heights that each endpoint and mirror claims to retain, after none has served missingHeight.

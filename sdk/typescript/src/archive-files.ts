@@ -1,4 +1,4 @@
-// Reads the static files of docs/archive.md from untrusted sources. It checks only bounds and body hashes: history.ts verifies the rest.
+// Reads the static files of docs/archive-format.md from untrusted sources. It checks only bounds and body hashes: history.ts verifies the rest.
 
 import { concatBytes } from "@noble/hashes/utils.js";
 import { computeHash, decodeWhole, Reader, requireEqual, requireValid } from "./codec.ts";
