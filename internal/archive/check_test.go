@@ -50,6 +50,30 @@ func TestCheckNamesEachFaultyFileOnce(t *testing.T) {
 	require.Equal(t, []string{layout.ManifestName}, listFaults(t, h.newCheck(replaceFile(honest, layout.ManifestName, nil))))
 }
 
+func TestCheckNamesAReplacedSegment(t *testing.T) {
+	options := archivetest.Options{ActivationHeight: 1, TransfersPerBlock: 1}
+	h := buildHistory(options, testBlockCount)
+	honest := h.buildStore(t, allHeights)
+	options.Seed = 1
+	fork := buildHistory(options, testBlockCount).buildStore(t, allHeights)
+	options.Network = "other"
+	foreign := buildHistory(options, testBlockCount).buildStore(t, allHeights)
+	for _, series := range []layout.Series{layout.Blocks, layout.Commits} {
+		name := series.FormatSegmentName(layout.SegmentBlocks+1, layout.SealedSuffix)
+		intact := readFile(t, honest, name)
+		for fault, content := range map[string][]byte{
+			"missing":         nil,
+			"empty":           {},
+			"truncated":       intact[:len(intact)-1],
+			"swapped":         readFile(t, honest, series.FormatSegmentName(1, layout.SealedSuffix)),
+			"fork":            readFile(t, fork, name),
+			"another network": readFile(t, foreign, name),
+		} {
+			require.Equal(t, []string{name}, listFaults(t, h.newCheck(replaceFile(honest, name, content), honest)), fault)
+		}
+	}
+}
+
 func TestCheckAcceptsAStaleCopyUpToItsEnd(t *testing.T) {
 	h := buildHistory(archivetest.Options{ActivationHeight: 1}, testBlockCount)
 	check := h.newCheck(h.buildStore(t, eventlog.HeightRange{First: 1, Last: 200}), h.buildStore(t, allHeights))

@@ -18,9 +18,16 @@ import (
 
 var version1Heights = eventlog.Ranges{{First: 1, Last: 12}}
 
-func loadVersion1Directory(t *testing.T) *vfs.MemFS {
+// heightsByFixture has what each directory of testdata holds. The store of release 0.2.0, whose files 0.3.0 kept, wrote "gapped":
+// it imported a snapshot at height 20 after block 8, and filled heights 15 to 20 of that gap.
+var heightsByFixture = map[string]eventlog.Ranges{
+	"version1": version1Heights,
+	"gapped":   {{First: 1, Last: 8}, {First: 15, Last: 30}},
+}
+
+func loadFixture(t *testing.T, name string) *vfs.MemFS {
 	memory := vfs.NewCrashableMem()
-	_, err := vfs.Clone(vfs.Default, memory, "testdata/version1", testDirectory, vfs.CloneSync)
+	_, err := vfs.Clone(vfs.Default, memory, "testdata/"+name, testDirectory, vfs.CloneSync)
 	require.NoError(t, err)
 	root, err := memory.OpenDir("/")
 	require.NoError(t, err)
@@ -28,18 +35,26 @@ func loadVersion1Directory(t *testing.T) *vfs.MemFS {
 	return memory
 }
 
-func requireMigrated(t *testing.T, filesystem vfs.FS) {
+func requireMigrated(t *testing.T, filesystem vfs.FS, expected eventlog.Ranges) {
 	s := openStore(t, buildOptions(filesystem, 0))
-	require.Equal(t, version1Heights, s.GetHistoryRanges())
-	verifyStore(t, s)
-	require.Equal(t, version1Heights, s.GetArchive().GetRanges())
+	require.Equal(t, expected, s.GetHistoryRanges())
+	// Each step moves one range.
+	for range expected {
+		verifyStore(t, s)
+	}
+	require.Equal(t, expected, s.GetArchive().GetRanges())
 	eventFiles, _ := measureFiles(t, filesystem, "events")
 	require.Empty(t, eventFiles)
 	require.NoError(t, s.Close())
 }
 
 func TestPowerLossDuringMigrationLosesNoBlock(t *testing.T) {
-	memory := loadVersion1Directory(t)
+	for name, expected := range heightsByFixture {
+		t.Run(name, func(t *testing.T) { testPowerLossDuringMigration(t, loadFixture(t, name), expected) })
+	}
+}
+
+func testPowerLossDuringMigration(t *testing.T, memory *vfs.MemFS, expected eventlog.Ranges) {
 	var mutex sync.Mutex
 	var images []*vfs.MemFS
 	random := rand.New(rand.NewPCG(1, 2))
@@ -50,15 +65,15 @@ func TestPowerLossDuringMigrationLosesNoBlock(t *testing.T) {
 			images = append(images, memory.CrashClone(vfs.CrashCloneCfg{}), memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random}))
 		}
 		return nil
-	})))
+	})), expected)
 	require.Greater(t, len(images), 100)
 	for _, image := range images {
-		requireMigrated(t, image)
+		requireMigrated(t, image, expected)
 	}
 }
 
 func TestOldEventsAreServedBeforeTheyAreMigrated(t *testing.T) {
-	memory := loadVersion1Directory(t)
+	memory := loadFixture(t, "version1")
 	isDiskFull := make(chan struct{})
 	s := openStore(t, buildOptions(errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpFileWriteAt && strings.HasSuffix(operation.Path, layout.PartialSuffix) {
@@ -77,7 +92,7 @@ func TestOldEventsAreServedBeforeTheyAreMigrated(t *testing.T) {
 	close(isDiskFull)
 	<-s.Failed()
 	require.ErrorIs(t, s.Close(), syscall.ENOSPC)
-	requireMigrated(t, memory)
+	requireMigrated(t, memory, version1Heights)
 }
 
 func TestRetentionWaitsForAConfirmedCopy(t *testing.T) {
