@@ -19,6 +19,7 @@ import (
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/genesis/networkfile"
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
+	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/internal/validator/chain"
 	"github.com/proofrelay/proofrelay/internal/validator/mempool"
 	"github.com/proofrelay/proofrelay/internal/validator/rpc"
@@ -210,6 +211,10 @@ func (v *testValidator) publishBlocks() {
 		v.store.SetAccumulatorFirstHeight(block.State.GetAccumulatorFirstHeight())
 		require.NoError(v.t, v.store.AppendEvents(height, block.Events))
 		v.tip.Publish(&chain.PublishedBlock{Height: height, SignedHeader: header, State: block.State})
+		// The store writes its archive in the background.
+		require.NoError(v.t, poll.WaitUntil(context.Background(), 100*time.Microsecond, func() bool {
+			return height < v.ledger.Height() || v.store.GetArchive().GetSignedRanges().Contains(height) || v.store.Err() != nil
+		}))
 	}
 }
 
