@@ -34,6 +34,8 @@ type waitModel struct {
 	config     waitrule.Config
 	jitter     float64
 	resultTime time.Time
+	// Honest operators refuse every watch until overloadEndTime.
+	overloadEndTime time.Time
 
 	wait *waitrule.Wait
 	now  time.Time
@@ -67,6 +69,9 @@ func (m *waitModel) sendUpdate(role waitrule.Role) {
 	case behavior == behaviorLying:
 		delete(m.operators, role)
 		m.applyEvent(waitrule.Event{Kind: waitrule.EventFailure, Role: role})
+	case behavior == behaviorHonest && m.now.Before(m.overloadEndTime):
+		delete(m.operators, role)
+		m.applyEvent(waitrule.Event{Kind: waitrule.EventOverload, Role: role})
 	case behavior == behaviorHonest && !m.now.Before(m.resultTime):
 		m.applyEvent(waitrule.Event{Kind: waitrule.EventProgress, Role: role, Stage: waitrule.Done})
 	default:

@@ -6,7 +6,6 @@ func (w *Wait) handleTimer(event *Event, actions *Actions) {
 	isDue := func(dueTime time.Time) bool { return !dueTime.IsZero() && !event.Time.Before(dueTime) }
 	if isDue(w.copyTime) {
 		w.copyTime = time.Time{}
-		w.isCopyDeferred = w.config.ExpectsReceipt && !w.hasPrimary
 		if actions.SendCopy = !w.config.ExpectsReceipt; !actions.SendCopy && w.hasPrimary && w.probe == probeAbsent {
 			actions.StartProbe = true
 			w.probe = probeStarted
@@ -34,7 +33,7 @@ func (w *Wait) startProbe(event *Event, actions *Actions) {
 		w.attempts.failureTime = time.Time{}
 	}
 	w.attempts.hasProbeAnswered = false
-	w.attempts.probeHeaderTime = time.Time{}
+	w.headerTimes.probe = time.Time{}
 	actions.StartProbe = true
 	w.probe = probeStarted
 	w.retryTime = event.Time.Add(OverdueDelay + w.extendBackoff(event, w.getMaxBackoff(maxOverloadBackoff)))
@@ -96,16 +95,23 @@ func (w *Wait) handleAnswer(event *Event, actions *Actions) {
 	w.retryTime = time.Time{}
 	actions.StartQuery = event.IsPastLastHeight
 	if !w.hasPrimary {
-		w.promoteAnsweredProbe(actions)
-		if w.isCopyDeferred && !w.hasReceipt && w.stage == AwaitingInclusion {
-			w.copyTime = w.config.computeCopyTime(event.Time)
-		}
+		w.keepOnlyWatch(RoleProbe, actions)
+		w.renewReceiptTimeout(event.Time)
 	}
 	if event.Time.Before(w.dueTime) {
 		w.allowResponseTime(event.Time)
 		return
 	}
 	w.countOverdueAnswer(event, actions)
+}
+
+// renewReceiptTimeout follows the replacement of a failed primary, whose successor may drop the transaction.
+func (w *Wait) renewReceiptTimeout(now time.Time) {
+	awaitsReceipt := w.config.ExpectsReceipt && !w.hasReceipt && w.stage == AwaitingInclusion
+	if awaitsReceipt && w.copyTime.IsZero() && !w.hasRenewedReceiptTimeout {
+		w.hasRenewedReceiptTimeout = true
+		w.copyTime = w.config.computeCopyTime(now)
+	}
 }
 
 // countOverdueAnswer schedules the probe that follows one whose endpoint lacks the overdue state too.
@@ -122,8 +128,8 @@ func (w *Wait) countOverdueAnswer(event *Event, actions *Actions) {
 		w.attempts.roundTime = event.Time
 	}
 	// With fewer answers, the primary may be one of many slow gateways, and the probe one that withholds the result.
-	if 2*w.attempts.answerCount > roundLength && w.attempts.probeHeaderTime.After(w.attempts.primaryHeaderTime) {
-		w.promoteAnsweredProbe(actions)
+	if 2*w.attempts.answerCount > roundLength && w.headerTimes.probe.After(w.headerTimes.primary) {
+		w.keepOnlyWatch(RoleProbe, actions)
 	}
 	nextBlock := w.config.computeDeadline(w.stage, w.startTime, event.Time)
 	switch {
@@ -147,13 +153,8 @@ func (w *Wait) keepOneWatch(actions *Actions) {
 	if w.attempts.hasPrimaryAnswered {
 		w.keepOnlyWatch(RolePrimary, actions)
 	} else {
-		w.promoteAnsweredProbe(actions)
+		w.keepOnlyWatch(RoleProbe, actions)
 	}
-}
-
-func (w *Wait) promoteAnsweredProbe(actions *Actions) {
-	w.keepOnlyWatch(RoleProbe, actions)
-	w.attempts.hasPrimaryAnswered = true
 }
 
 func (w *Wait) handleFailure(event *Event, actions *Actions) {
@@ -192,6 +193,7 @@ func (w *Wait) continueWithProbe(event *Event, actions *Actions) {
 		retryTime := w.retryTime
 		w.keepOnlyWatch(RoleProbe, actions)
 		w.retryTime = retryTime
+		w.renewReceiptTimeout(event.Time)
 	} else if w.retryTime.IsZero() {
 		w.retryTime = event.Time.Add(OverdueDelay)
 	}

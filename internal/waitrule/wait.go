@@ -65,12 +65,18 @@ type Wait struct {
 	probe      probeState
 	// copyTime is when a second operator gets the transaction, and pingTime when the primary is tested. Each may be zero.
 	copyTime, pingTime time.Time
-	// isCopyDeferred means that there was no primary at copyTime. The next one may drop the transaction too.
-	isCopyDeferred bool
+	// hasRenewedReceiptTimeout limits a wait to one further copyTime, so that slow refusals cannot bypass the backoff.
+	hasRenewedReceiptTimeout bool
 	// retryTime replaces dueTime while a probe has not answered or after a failure, and is otherwise zero.
 	retryTime time.Time
 
-	attempts attempts
+	headerTimes headerTimes
+	attempts    attempts
+}
+
+// headerTimes has the block time of each watch's latest evidence in the current stage, or zero.
+type headerTimes struct {
+	primary, probe time.Time
 }
 
 // attempts describes the requests since the wait last made progress or was explained.
@@ -79,9 +85,6 @@ type attempts struct {
 	overdueTime, roundTime time.Time
 	// failureTime starts the current backoff. Each delay is as long as the consecutive failures have lasted.
 	failureTime time.Time
-	// primaryHeaderTime and probeHeaderTime are the block times of the latest evidence of each watch, or zero.
-	primaryHeaderTime, probeHeaderTime time.Time
-
 	answerCount int
 	claimCount  int
 	hasFailed   bool
@@ -159,7 +162,7 @@ func (w *Wait) HandleEvent(event Event) (actions Actions) {
 
 func (w *Wait) startStage(now time.Time, stage Stage, blockTime time.Time) {
 	w.stage = stage
-	w.attempts = attempts{}
+	w.headerTimes, w.attempts = headerTimes{}, attempts{}
 	w.copyTime, w.pingTime = time.Time{}, time.Time{}
 	// Counting from the block, an endpoint cannot postpone a deadline by reporting that block late.
 	if w.checkedTime = now; !blockTime.IsZero() {
@@ -185,7 +188,8 @@ func (w *Wait) keepOnlyWatch(role Role, actions *Actions) {
 	actions.PromoteProbe = role == RoleProbe
 	actions.CancelProbe = role == RolePrimary && w.probe != probeAbsent
 	if role == RoleProbe {
-		w.attempts.primaryHeaderTime = w.attempts.probeHeaderTime
+		w.headerTimes.primary = w.headerTimes.probe
+		w.attempts.hasPrimaryAnswered = true
 	}
 	w.hasPrimary = true
 	w.probe = probeAbsent
@@ -213,6 +217,7 @@ func (w *Wait) handleReceipt(event *Event, actions *Actions) {
 		return
 	}
 	w.hasReceipt = true
+	w.attempts.failureTime, w.attempts.hasFailed = time.Time{}, false
 	w.copyTime = time.Time{}
 	if deferred := w.config.computeDeferredDeadline(w.startTime); w.config.DefersSaved && deferred.dueTime.After(w.dueTime) {
 		w.deadline = deferred
@@ -226,9 +231,9 @@ func (w *Wait) handleReceipt(event *Event, actions *Actions) {
 func (w *Wait) handleEvidence(event *Event, actions *Actions) {
 	w.recordSignedTime(event.Time, event.BlockTime)
 	if event.Role == RoleProbe {
-		w.attempts.probeHeaderTime = event.BlockTime
+		w.headerTimes.probe = event.BlockTime
 	} else {
-		w.attempts.primaryHeaderTime = event.BlockTime
+		w.headerTimes.primary = event.BlockTime
 	}
 	if event.ProvesAbsence {
 		w.checkedTime = selectLater(w.checkedTime, event.BlockTime)

@@ -72,9 +72,6 @@ class Attempts {
   roundTime = NO_TIME;
   /** Starts the current backoff. Each delay is as long as the consecutive failures have lasted. */
   failureTime = NO_TIME;
-  /** The block times of the latest evidence of each watch. */
-  primaryHeaderTime = NO_TIME;
-  probeHeaderTime = NO_TIME;
   answerCount = 0;
   claimCount = 0;
   hasFailed = false;
@@ -107,11 +104,13 @@ export class WaitRule {
   #probe: "absent" | "started" | "answered" = "absent";
   /** When a second operator gets the transaction. */
   #copyTime = NO_TIME;
-  /** Whether there was no primary at copyTime. The next one may drop the transaction too. */
-  #isCopyDeferred = false;
+  /** Limits a wait to one further copyTime, so that slow refusals cannot bypass the backoff. */
+  #hasRenewedReceiptTimeout = false;
   #pingTime = NO_TIME;
   /** Replaces the deadline while a probe has not answered or after a failure. */
   #retryTime = NO_TIME;
+  /** The block time of each watch's latest evidence in the current stage. */
+  #headerTimes = { primary: NO_TIME, probe: NO_TIME };
   #attempts = new Attempts();
 
   /** The primary watch starts at startTime, before the inclusion. */
@@ -157,6 +156,7 @@ export class WaitRule {
 
   #startStage(time: number, stage: Stage, blockTime: number): void {
     this.#stage = stage;
+    this.#headerTimes = { primary: NO_TIME, probe: NO_TIME };
     this.#attempts = new Attempts();
     this.#copyTime = NO_TIME;
     this.#pingTime = NO_TIME;
@@ -181,7 +181,10 @@ export class WaitRule {
   #keepOnlyWatch(role: Role, actions: Actions): void {
     actions.promoteProbe = role === "probe";
     actions.cancelProbe = role === "primary" && this.#probe !== "absent";
-    if (role === "probe") this.#attempts.primaryHeaderTime = this.#attempts.probeHeaderTime;
+    if (role === "probe") {
+      this.#headerTimes.primary = this.#headerTimes.probe;
+      this.#attempts.hasPrimaryAnswered = true;
+    }
     this.#hasPrimary = true;
     this.#probe = "absent";
     this.#retryTime = NO_TIME;
@@ -198,6 +201,8 @@ export class WaitRule {
   #handleReceipt({ role, time }: WaitEvent, actions: Actions): void {
     if (this.#hasReceipt || this.#stage !== "inclusion") return;
     this.#hasReceipt = true;
+    this.#attempts.failureTime = NO_TIME;
+    this.#attempts.hasFailed = false;
     this.#copyTime = NO_TIME;
     const deferred = computeDeferredDeadline(this.#config, this.#startTime);
     if (this.#config.defersSaved && deferred.dueTime > this.#deadline.dueTime) {
@@ -210,7 +215,7 @@ export class WaitRule {
   #handleEvidence(event: WaitEvent & { kind: "evidence" }, actions: Actions): void {
     const { blockTime } = event;
     this.#recordSignedTime(event.time, blockTime);
-    this.#attempts[event.role === "probe" ? "probeHeaderTime" : "primaryHeaderTime"] = blockTime;
+    this.#headerTimes[event.role === "probe" ? "probe" : "primary"] = blockTime;
     if (event.provesAbsence) this.#checkedTime = Math.max(this.#checkedTime, blockTime);
     const schedule = this.#stage === "credit" ? this.#config.destination : this.#config.source;
     const expiry = computeEvidenceExpiry(schedule, blockTime, Math.min(event.signedTime, event.time + this.#clockLag)) - this.#clockLag;
@@ -237,7 +242,6 @@ export class WaitRule {
     const isDue = (dueTime: number) => dueTime !== NO_TIME && event.time >= dueTime;
     if (isDue(this.#copyTime)) {
       this.#copyTime = NO_TIME;
-      this.#isCopyDeferred = this.#config.expectsReceipt && !this.#hasPrimary;
       actions.sendCopy = !this.#config.expectsReceipt;
       if (!actions.sendCopy && this.#hasPrimary && this.#probe === "absent") {
         actions.startProbe = true;
@@ -270,7 +274,7 @@ export class WaitRule {
     // Earlier failures ended with an answer. Counting the time since then, each faulty operator would double the wait.
     if (this.#attempts.hasProbeAnswered || this.#retryTime === NO_TIME) this.#attempts.failureTime = NO_TIME;
     this.#attempts.hasProbeAnswered = false;
-    this.#attempts.probeHeaderTime = NO_TIME;
+    this.#headerTimes.probe = NO_TIME;
     actions.startProbe = true;
     this.#probe = "started";
     this.#retryTime = event.time + OVERDUE_DELAY_MS + this.#extendBackoff(event, this.#limitBackoff(MAX_OVERLOAD_BACKOFF_MS));
@@ -306,11 +310,19 @@ export class WaitRule {
     this.#retryTime = NO_TIME;
     actions.startQuery = event.isPastLastHeight;
     if (!this.#hasPrimary) {
-      this.#promoteAnsweredProbe(actions);
-      if (this.#isCopyDeferred && !this.#hasReceipt && this.#stage === "inclusion") this.#copyTime = computeCopyTime(this.#config, event.time);
+      this.#keepOnlyWatch("probe", actions);
+      this.#renewReceiptTimeout(event.time);
     }
     if (event.time < this.#deadline.dueTime) this.#allowResponseTime(event.time);
     else this.#countOverdueAnswer(event, actions);
+  }
+
+  /** Follows the replacement of a failed primary, whose successor may drop the transaction. */
+  #renewReceiptTimeout(time: number): void {
+    const awaitsReceipt = this.#config.expectsReceipt && !this.#hasReceipt && this.#stage === "inclusion";
+    if (!awaitsReceipt || this.#copyTime !== NO_TIME || this.#hasRenewedReceiptTimeout) return;
+    this.#hasRenewedReceiptTimeout = true;
+    this.#copyTime = computeCopyTime(this.#config, time);
   }
 
   /** Schedules the probe that follows one whose endpoint lacks the overdue state too. */
@@ -327,7 +339,7 @@ export class WaitRule {
       attempts.roundTime = event.time;
     }
     // With fewer answers, the primary may be one of many slow gateways, and the probe one that withholds the result.
-    if (2 * attempts.answerCount > roundLength && attempts.probeHeaderTime > attempts.primaryHeaderTime) this.#promoteAnsweredProbe(actions);
+    if (2 * attempts.answerCount > roundLength && this.#headerTimes.probe > this.#headerTimes.primary) this.#keepOnlyWatch("probe", actions);
     const nextBlock = computeDeadline(this.#config, this.#stage, this.#startTime, event.time);
     if (event.isValidator && this.#stage === "inclusion") {
       // A gateway sends the transaction again before each slot. Without one, the wallet must do that itself.
@@ -340,14 +352,8 @@ export class WaitRule {
       this.#schedulePing(event);
       if (this.#probe === "absent") return;
       // Such waits accumulate, so each may hold only one connection.
-      if (attempts.hasPrimaryAnswered) this.#keepOnlyWatch("primary", actions);
-      else this.#promoteAnsweredProbe(actions);
+      this.#keepOnlyWatch(attempts.hasPrimaryAnswered ? "primary" : "probe", actions);
     }
-  }
-
-  #promoteAnsweredProbe(actions: Actions): void {
-    this.#keepOnlyWatch("probe", actions);
-    this.#attempts.hasPrimaryAnswered = true;
   }
 
   #handleFailure(event: WaitEvent, actions: Actions): void {
@@ -378,6 +384,7 @@ export class WaitRule {
     if (this.#probe === "answered") {
       this.#keepOnlyWatch("probe", actions);
       this.#retryTime = retryTime;
+      this.#renewReceiptTimeout(time);
     } else if (retryTime === NO_TIME) {
       this.#retryTime = time + OVERDUE_DELAY_MS;
     }
