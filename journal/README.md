@@ -124,12 +124,14 @@ reports that turned out not to be bugs, and the [leads without a reproduction](b
 - [payments-by-id-in-clients](payments-by-id-in-clients.md): What each interface tells the loser of a race for a payment ID.
 - [typescript-payments-by-id](typescript-payments-by-id.md): Payments by ID in the TypeScript client.
 - [payout-on-payment-ids](payout-on-payment-ids.md): How payment IDs replaced the payout's search for earlier payments.
+- [payout-default-ledger](payout-default-ledger.md): Which ledger a payout run without `--ledger` pays from.
 - [payout](payout.md): The first payout design, with one journal for each file.
 - [payout-history](payout-history.md): An earlier design: how a payout found its payments without its journal.
 - [payout-store](payout-store.md): An earlier design: one store for each sender.
 - [payout-announcements](payout-announcements.md): An earlier design: how edited rows were recognized without the store.
 - [custody-deposits](custody-deposits.md): How the custody service credits deposits, emits events and sweeps addresses.
 - [custody-withdrawals](custody-withdrawals.md): How several replicas of the custody service pay withdrawals within limits.
+- [custody-two-primaries](custody-two-primaries.md): What the custody service does on two writable databases.
 - [external-signers](external-signers.md): How a host pays without holding the key.
 - [mnemonic-backup](mnemonic-backup.md): How a key is backed up as words.
 
