@@ -56,3 +56,18 @@ The machine was shared, with a load average of 70 to 230 on 20 cores, so these t
 On Kestrel, the highest latency of an event was 0.67 s with the first version and 0.38 s with the second. On Osprey, **the target of 1 s is missed**: 3.2 s on PostgreSQL and 4.6 s on the embedded database.
 Inserting a block's rows alone takes 0.6 s of CPU time there. One row per block would remove most of that, but deduplication and the queues need a row per event, so it was not built. Committing a block in parts would not
 help its last event, and a failover between two parts could lose the first.
+
+### The embedded database, by CPU time
+
+A profile of `BenchmarkCommitBlock` showed three avoidable costs. Each row adds one change to the row above it. The figures are CPU seconds per block in three runs, in which the four builds ran at the same time on 12 shared cores of an AMD EPYC.
+
+| Change | Write, on one connection | Lookups, on four |
+|---|---|---|
+| None | 0.65, 0.69, 0.61 | 0.54, 0.51, 0.45 |
+| Statement journals stay in memory. Each statement of a batch had copied its pages to a temporary file. | 0.54, 0.54, 0.50 | 0.54, 0.51, 0.42 |
+| Parameters are anonymous. SQLite takes `$1` as a name, and finds each of a statement's 386 names by a linear search. | 0.44, 0.39, 0.34 | 0.53, 0.53, 0.48 |
+| The addresses are stored in their primary key's index | 0.41, 0.44, 0.35 | 0.36, 0.33, 0.33 |
+
+In `BenchmarkDepositsAndSweeps` on Osprey, with both builds running at once under a load average of about 100, the p99 of an event fell from 4.36 to 2.46 s in one run, and only from 3.52 to 3.33 s
+in the other. A third run of the new build gave 2.24 s. **The target of 1 s is still missed.** PostgreSQL is unchanged, and was not measured again.
+What remains in the service's profile is spread out: B-tree searches and inserts, the commit, and encoding each event as JSON once for the database and once for the response.

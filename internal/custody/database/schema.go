@@ -13,6 +13,10 @@ type Schema struct {
 	Migrations [][]string
 }
 
+// Clustered may end a CREATE TABLE. SQLite then stores the rows in the index of the primary key, which spares each lookup a second
+// search. To PostgreSQL it is a comment.
+const Clustered = " /* clustered */"
+
 const createVersionTable = `CREATE TABLE IF NOT EXISTS schema_versions (name TEXT, version BIGINT, PRIMARY KEY (name, version))`
 
 // Migrate brings the database to the version of each of schemas, and refuses a newer one. Several processes may call it at once.

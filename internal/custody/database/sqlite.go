@@ -8,12 +8,19 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
 
 	"modernc.org/sqlite"
 	sqlite3 "modernc.org/sqlite/lib"
 )
 
-const sqliteReaderCount = 4
+const (
+	sqliteReaderCount = 4
+	// Each statement of a batch first saves the pages that it changes. temp_store keeps those copies out of a file.
+	sqliteWriterOptions = "&_txlock=immediate&_pragma=journal_mode(wal)&_pragma=synchronous(full)&_pragma=cache_size(-65536)&_pragma=temp_store(memory)"
+)
 
 // sqliteDriver has one connection for writes, so that writers queue in the process and not on the file's lock.
 type sqliteDriver struct{ writer, readers *sql.DB }
@@ -33,7 +40,7 @@ func openSQLite(ctx context.Context, path string) (driver, error) {
 	}
 	location := (&url.URL{Scheme: "file", Path: path}).String() + "?_pragma=busy_timeout(10000)"
 	d := new(sqliteDriver)
-	if d.writer, err = sql.Open("sqlite", location+"&_txlock=immediate&_pragma=journal_mode(wal)&_pragma=synchronous(full)&_pragma=cache_size(-65536)"); err != nil {
+	if d.writer, err = sql.Open("sqlite", location+sqliteWriterOptions); err != nil {
 		return nil, err
 	}
 	d.writer.SetMaxOpenConns(1)
@@ -74,26 +81,55 @@ func (d *sqliteDriver) runBatch(ctx context.Context, statements []statement, isW
 		return err
 	}
 	defer func() { _ = tx.Rollback() }() // It does nothing after a commit, and closes the prepared statements.
-	prepared := make(map[string]*sql.Stmt)
+	prepared := make(map[string]*sqliteStatement)
 	for _, s := range statements {
 		if prepared[s.query] == nil {
-			if prepared[s.query], err = tx.Prepare(s.query); err != nil {
+			if prepared[s.query], err = prepareStatement(tx, s.query); err != nil {
 				return err
 			}
 		}
-		if err := errors.Join(ctx.Err(), runPrepared(prepared[s.query], s)); err != nil {
+		if err := errors.Join(ctx.Err(), prepared[s.query].runStatement(s)); err != nil {
 			return err
 		}
 	}
 	return tx.Commit()
 }
 
-func runPrepared(prepared *sql.Stmt, s statement) error {
+var parameterPattern = regexp.MustCompile(`\$[0-9]+`)
+
+// sqliteStatement has a "?" for each occurrence of a parameter. SQLite takes $1 as a name, and binds names in quadratic time.
+type sqliteStatement struct {
+	*sql.Stmt
+	// argumentIndexes has the index in statement.arguments for each "?".
+	argumentIndexes []int
+}
+
+func prepareStatement(tx *sql.Tx, query string) (_ *sqliteStatement, err error) {
+	if table, isClustered := strings.CutSuffix(query, Clustered); isClustered {
+		query = table + " WITHOUT ROWID"
+	}
+	prepared := new(sqliteStatement)
+	prepared.Stmt, err = tx.Prepare(parameterPattern.ReplaceAllStringFunc(query, func(parameter string) string {
+		number, _ := strconv.Atoi(parameter[1:]) // runStatement checks its range.
+		prepared.argumentIndexes = append(prepared.argumentIndexes, number-1)
+		return "?"
+	}))
+	return prepared, err
+}
+
+func (p *sqliteStatement) runStatement(s statement) error {
+	arguments := make([]any, len(p.argumentIndexes))
+	for position, index := range p.argumentIndexes {
+		if index < 0 || index >= len(s.arguments) {
+			return fmt.Errorf("the query has parameter $%d, but %d arguments", index+1, len(s.arguments))
+		}
+		arguments[position] = s.arguments[index]
+	}
 	if s.visit == nil {
-		_, err := prepared.Exec(s.arguments...)
+		_, err := p.Exec(arguments...)
 		return err
 	}
-	rows, err := prepared.Query(s.arguments...)
+	rows, err := p.Query(arguments...)
 	if err != nil {
 		return err
 	}

@@ -24,7 +24,7 @@ import (
 var Schema = database.Schema{Name: "deposits", Migrations: [][]string{{
 	`CREATE TABLE deposit_seed (id BIGINT PRIMARY KEY, public_key TEXT NOT NULL)`,
 	`CREATE TABLE deposit_addresses (ledger TEXT, address BYTEA, customer_id TEXT NOT NULL, start_height BIGINT NOT NULL,
-		imported_heights TEXT, PRIMARY KEY (address, ledger))`,
+		imported_heights TEXT, PRIMARY KEY (address, ledger))` + database.Clustered,
 	`CREATE INDEX deposit_addresses_without_customer ON deposit_addresses (ledger) WHERE customer_id = ''`,
 	`CREATE TABLE deposit_scans (ledger TEXT PRIMARY KEY, token BIGINT NOT NULL, next_height BIGINT NOT NULL,
 		block_time_ms BIGINT NOT NULL, pending_heights TEXT NOT NULL)`,
