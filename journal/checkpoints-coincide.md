@@ -16,4 +16,37 @@ slowest block took 3.0 and 3.3 s, against 1.5 and 2.5 s.
 The wait may last half of an interval, and may also be empty. The bound of a million operations protects memory, so it applies only above 10 million entries. Below that, even a whole second copy is under 1 GB.
 In a test with such blocks, about a third of the validators write in each of three slots, where before all wrote in one.
 
-**The effect on the scenario's latency was not measured,** so this is its likely cause and no proven one. A larger state still has all its writes in one slot at this load.
+**The effect on the scenario's latency was not measured,** so this is its likely cause and no proven one. A larger state still had all its writes in one slot at this load.
+
+## The second comparison
+
+The change did not help. Osprey's p99 was then 20.7, 28.9 and 17.5 s, against 16.4, 15.7 and 18.9 s in release 0.3.0. Smaller networks on 8 cores with IFMA, up to the same blocks of
+1.2 million transfers, compared the two by each block's stages and by CPU profiles. Other jobs shared that machine.
+
+| Suspect | Finding |
+|---|---|
+| Fee classes, payment ID checks, the second event root and the accumulator | No. A source validator took 13.7 to 16.7 µs per transfer, against 14.4 to 16.1, and no stage of a block had grown. |
+| The archive's compression | No. Its writer took less CPU time than the event files had. |
+| The catch-up budget, or the deliveries' share of the bytes | No. One Kestrel block credited each Osprey block whole, above a budget of 800,000. |
+| The harness | Its lag was 0.73 s in one run against 0.15 s, but a build had shared its cores. Later runs overlapped: 0.30 to 0.69 against 0.26 to 0.49 s. |
+| Checkpoints | The only clear difference in the profiles. At 60,000/s, eight validators wrote 19, against 8. |
+
+| Cause | Change | Its own gain |
+|---|---|---|
+| A large block that passed the middle of the interval counted wholly toward its selection, which was then certain. Each block's share was also fixed by the state of its time, which a growing load makes too small. | Only the part in the second half counts, the rate is 3 instead of 4, and the current state sets the interval. | With blocks of 2.4 million operations and 8 million entries, selections were 0.6 intervals apart, and are now over 0.7 in the test. Four validators wrote 5, 7 and 7 checkpoints, against 8 and 8 before and 4, 7 and 5 in release 0.3.0. |
+| Writes began 3 s after Osprey's slot, while Kestrel delivered that block. | They begin after 5 to 7 s. | Not isolated. In one full run, seven simultaneous writes lasted into the next Osprey block, and 143,000 transfers missed their slot. |
+| Replay IDs took the state past 10 million entries, so the bound on the hold applied again, and all seven validators wrote in one slot. | The bound depends on the accounts, whose trie is what a hold copies. | Found in the runs below, and not measured since. The longest replay of such a state grows from 11 to 15 million operations. |
+
+The first two changes then alternated with release 0.3.0 at full size, on an otherwise idle 32-core AMD EPYC virtual machine without IFMA. Each cell has the three runs in order.
+
+| | Release 0.3.0 | With both changes |
+|---|---|---|
+| p99 from Osprey (s) | 44.5, 17.1, 17.6 | 15.9, 17.5, 17.2 |
+| p99 from Kestrel (s) | 30.1, 15.5, 16.0 | 15.4, 15.4, 15.4 |
+| Missed slots | 5,180,000, 3,000, 219,000 | 1,600, 148,000, 9,400 |
+| Checkpoints of all validators | 21, 22, 21 | 26, 21, 21 |
+| Peak memory of an Osprey validator (MiB) | 3,136, 2,780, 2,906 | 3,181, 3,362, 3,225 |
+
+The two are equal within their variation. **That does not prove that checkpoints caused the earlier difference,** because the unchanged code was not in this comparison, and release 0.3.0
+collapsed once too. The processors were under 15% idle during most large blocks, and validators refused 1 to 15 million submissions at `signature_backlog` in every run.
+At that limit a small disturbance decides a run. Kestrel split half of the Osprey blocks over two of its own, which release 0.3.0 did only in its collapse; it had late blocks instead.
