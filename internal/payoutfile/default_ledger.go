@@ -147,8 +147,16 @@ func checkUnfunded(ctx context.Context, ledger *client.Ledger, sender protocol.A
 		return fmt.Errorf("read the key's balance changes on ledger %s: %w", ledger.ID(), err)
 	}
 	if statement.RowCount > 0 || len(statement.Closing) > 0 {
-		return fmt.Errorf("%w: the key has had funds on ledger %s in the last %s, so a payment may be pending there",
-			client.ErrUnavailable, ledger.ID(), fundsWindow)
+		return recentFundsError{ledgerID: ledger.ID()}
 	}
 	return nil
 }
+
+// recentFundsError matches client.ErrUnavailable, so that the run retries. Its message omits that error's, because the ledger answers.
+type recentFundsError struct{ ledgerID string }
+
+func (e recentFundsError) Error() string {
+	return fmt.Sprintf("the key has had funds on ledger %s in the last %s, so a payment may be pending there", e.ledgerID, fundsWindow)
+}
+
+func (recentFundsError) Unwrap() error { return client.ErrUnavailable }

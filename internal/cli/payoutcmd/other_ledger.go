@@ -99,7 +99,8 @@ func (g *otherLedgerGuard) checkEntries(ctx context.Context, entries []*payout.E
 }
 
 func (g *otherLedgerGuard) addLedgerHint(err error) error {
-	return fmt.Errorf("%w; if ledger %s has paid none of the ids, pass --ledger %s", err, g.options.Ledger.ID(), g.flags.Ledger.ID())
+	return fmt.Errorf("%w; wait, or pass --ledger %s if no run has paid or signed these ids for ledger %s",
+		err, g.flags.Ledger.ID(), g.options.Ledger.ID())
 }
 
 // checkLedgerChoice refuses a run without --ledger if the other ledger could pay too.
@@ -116,7 +117,7 @@ func (g *otherLedgerGuard) checkLedgerChoice(ctx context.Context, validUntilHeig
 	}
 	err = g.defaultLedger.CheckChoice(ctx, validUntilHeight)
 	if errors.Is(err, payoutfile.ErrLedgerRequired) {
-		return console.NewUsageError("%v; pass --ledger %s to pay from %[2]s", err, g.flags.Ledger.ID())
+		return console.NewUsageError("%v; if no other run has signed them, pass --ledger %s to pay from %[2]s", err, g.flags.Ledger.ID())
 	}
 	return err
 }

@@ -164,6 +164,8 @@ func addPayoutHint(err error) error {
 	switch {
 	case errors.Is(err, payout.ErrUnattributedPayment):
 		return fmt.Errorf("%w; restore its original id, or pass --allow-repeats if it is a new payment", err)
+	case errors.Is(err, payout.ErrReusedID):
+		return fmt.Errorf("%w; restore or remove the row, or give it a new id if it is a new payment", err)
 	case errors.Is(err, client.ErrHistoryPruned):
 		return fmt.Errorf("%w; list a gateway that has the blocks, or pass --first-height with a height before the first run of these rows", err)
 	default:

@@ -87,12 +87,16 @@ type payoutProgress struct {
 	*console.Printer
 	bar              *progressbar.ProgressBar
 	previousText     string
+	previousOutage   string
 	paidEarlierCount int
 }
 
 func (p *payoutProgress) showEntries(entries []*payout.Entry, outage error) {
+	if outage == nil {
+		p.previousOutage = ""
+	}
 	if entries == nil {
-		p.PrintProgress("Retrying: %v", outage)
+		p.showOutage(outage)
 		return
 	}
 	counts := countEntries(entries)
@@ -107,8 +111,7 @@ func (p *payoutProgress) showEntries(entries []*payout.Entry, outage error) {
 	}
 	switch {
 	case outage != nil:
-		p.endLine()
-		p.PrintProgress("Retrying: %v", outage)
+		p.showOutage(outage)
 	case p.bar != nil:
 		p.bar.Describe(text)
 		// A failed write to stderr cannot be reported.
@@ -117,6 +120,15 @@ func (p *payoutProgress) showEntries(entries []*payout.Entry, outage error) {
 		p.PrintProgress("%s", text)
 	}
 	p.previousText = text
+}
+
+// showOutage prints outage, unless the previous attempt failed with the same message.
+func (p *payoutProgress) showOutage(outage error) {
+	if text := fmt.Sprint(outage); text != p.previousOutage {
+		p.previousOutage = text
+		p.endLine()
+		p.PrintProgress("Retrying: %s", text)
+	}
 }
 
 func (p *payoutProgress) endLine() {

@@ -1,6 +1,7 @@
 package payoutcmd
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
@@ -18,4 +19,23 @@ func TestRefundedRowIsListedAndSetsTheExitCode(t *testing.T) {
 	var output strings.Builder
 	payoutReport{Withdrawals: []withdrawalReport{newWithdrawalReport(entry, "9")}}.WriteText(&output)
 	require.Contains(t, output.String(), "id \"9\"\trefunded")
+}
+
+func TestProgressPrintsRepeatedOutageOnce(t *testing.T) {
+	var output strings.Builder
+	progress := payoutProgress{Printer: &console.Printer{Stderr: &output}}
+	entries := []*payout.Entry{{State: payout.StateSigned}}
+	progress.showEntries(nil, errors.New("first"))
+	progress.showEntries(nil, errors.New("first"))
+	progress.showEntries(entries, nil)
+	for _, message := range []string{"first", "first", "second"} {
+		progress.showEntries(entries, errors.New(message))
+	}
+	require.Equal(t, "Retrying: first\n0 of 1 paid, 0 saved, 1 signed\nRetrying: first\nRetrying: second\n", output.String())
+}
+
+func TestReusedIDErrorNamesTheRemedy(t *testing.T) {
+	err := addPayoutHint(payout.ErrReusedID)
+	require.ErrorIs(t, err, payout.ErrReusedID)
+	require.ErrorContains(t, err, "give it a new id")
 }
