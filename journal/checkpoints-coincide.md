@@ -37,6 +37,8 @@ The change did not help. Osprey's p99 was then 20.7, 28.9 and 17.5 s, against 16
 | Writes began 3 s after Osprey's slot, while Kestrel delivered that block. | They begin after 5 to 7 s. | Not isolated. In one full run, seven simultaneous writes lasted into the next Osprey block, and 143,000 transfers missed their slot. |
 | Replay IDs took the state past 10 million entries, so the bound on the hold applied again, and all seven validators wrote in one slot. | The bound depends on the accounts, whose trie is what a hold copies. | Found in the runs below, and not measured since. The longest replay of such a state grows from 11 to 15 million operations. |
 
+The tables omit small runs whose cores a build or a test suite shared. One with both changes had a p99 of 18.1 s from Kestrel, and one without them 42.8 s from Osprey, with 6 checkpoints.
+
 The first two changes then alternated with release 0.3.0 at full size, on an otherwise idle 32-core AMD EPYC virtual machine without IFMA. Each cell has the three runs in order.
 
 | | Release 0.3.0 | With both changes |
