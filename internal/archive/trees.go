@@ -79,6 +79,16 @@ func readGroup(ctx context.Context, source *timedSource, name string, offset int
 	return group, nil
 }
 
+// ReadLeafHashes returns up to layout.GroupSize verified leaves of the accumulator, from firstIndex on. They include the one at
+// leafIndex, which is below its LeafCount. The caller must not modify them.
+func (r *Reader) ReadLeafHashes(ctx context.Context, anchor *Anchor, leafIndex uint64) (firstIndex uint64, hashes []protocol.Hash, _ error) {
+	groups, err := r.readGroups(ctx, getAccumulatorTree(anchor), leafIndex)
+	if err != nil {
+		return 0, nil, err
+	}
+	return leafIndex - leafIndex%uint64(len(groups[0])), groups[0], nil
+}
+
 // ErrWrongBlock reports a block that contradicts a verified hash.
 var ErrWrongBlock = errors.New("the ledger finalized another block")
 

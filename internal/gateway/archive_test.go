@@ -85,6 +85,17 @@ func TestGatewayCopiesVersion4HistoryFromAMirrorByTheAccumulator(t *testing.T) {
 	response, err := g.GetTransferProof(ctx, connect.NewRequest(&proofrelayv1.GetTransferProofRequest{Id: status.ID.String()}))
 	require.NoError(t, err)
 	require.Equal(t, lightclient.OutcomeAcknowledged, verifyTransferProof(t, d.file, response.Msg.GetStatus().GetProof()).Outcome)
+
+	// Without the mirror, a gateway still copies the hashes of the blocks that it cannot get.
+	gapped := startGateway(t, Options{Network: d.file, Upstreams: []string{upstreamURL}})
+	source := archive.NewHTTPSource(gapped.url+"/kestrel"+archive.EndpointPath, gapped.httpClient)
+	name, offset := layout.AccumulatorTree.LocateNode(0, 0)
+	require.NoError(t, poll.WaitUntil(ctx, 20*time.Millisecond, func() bool {
+		encoded, _ := source.ReadRange(ctx, name, offset, protocol.HashSize)
+		_, hasFirstLeaf := layout.DecodeNodes(encoded, 1)
+		return hasFirstLeaf
+	}))
+	require.Equal(t, connect.CodeUnavailable, gapped.requestHeader(ctx, 1))
 }
 
 func TestGatewayCopiesABalanceSnapshotOfEachPeriod(t *testing.T) {

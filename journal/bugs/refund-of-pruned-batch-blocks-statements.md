@@ -25,3 +25,5 @@ Dropping those fields altogether was rejected: accounting matches a refund by th
 across a refund whose memo is unknown is refused, because omitting the row would be a wrong answer.
 
 **Test.** `TestSettlementOfVersion4NeedsNoEarlierBlock`, `TestStatementProvesARefundOfVersion4WithoutItsBatch`, `TestKnownBugRefundOfAPrunedBatchBlocksOtherStatements`, an expected failure, and `TestDeliveryExplainsTheRefundOfAPrunedBatch`.
+
+**Narrowed** by [opening balances](../archive-completion.md#wrong-or-refused-answers): an account that was empty at the start of the range, or has an earlier proof of its balances, gets its statement.

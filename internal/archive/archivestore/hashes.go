@@ -2,10 +2,14 @@ package archivestore
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io/fs"
+	"slices"
 
+	"github.com/proofrelay/proofrelay/internal/archive"
 	"github.com/proofrelay/proofrelay/internal/archive/layout"
+	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -34,4 +38,66 @@ func (f *fileSet) writeLeaf(tree layout.Tree, leafIndex uint64, hash protocol.Ha
 		}
 		hash = protocol.ComputeMerkleRoot(nodes)
 	}
+}
+
+// maxFilledGroups bounds the downloads of one FillHashes, so that it does not delay the copy of blocks for long.
+const maxFilledGroups = 4096
+
+// FillHashes copies the accumulator's leaves of gaps, whose blocks the store lacks. Nodes keep those after they have dropped
+// the blocks, and without them the store cannot prove its blocks before a gap. It returns an error only if the disk fails.
+// A later call continues with what this one did not get.
+func (s *Store) FillHashes(ctx context.Context, reader *archive.Reader, anchor *archive.Anchor, gaps eventlog.Ranges) error {
+	firstHeight, groupCount := anchor.Accumulator.FirstHeight, 0
+	if firstHeight == 0 {
+		return nil
+	}
+	if err := s.SetFirstHeight(firstHeight); err != nil {
+		return err
+	}
+	for _, gap := range slices.Backward(gaps.Intersect(eventlog.HeightRange{First: firstHeight, Last: firstHeight + anchor.Accumulator.LeafCount - 1})) {
+		for leafIndex := gap.First - firstHeight; leafIndex <= gap.Last-firstHeight && groupCount < maxFilledGroups && ctx.Err() == nil; {
+			lastIndex := min(leafIndex|(layout.GroupSize-1), gap.Last-firstHeight)
+			if isComplete, err := s.checkLeaves(leafIndex, lastIndex); err != nil {
+				return err
+			} else if isComplete {
+				leafIndex = lastIndex + 1
+				continue
+			}
+			firstIndex, hashes, err := reader.ReadLeafHashes(ctx, anchor, leafIndex)
+			if err != nil {
+				break
+			}
+			if err := s.writeLeaves(firstIndex, hashes); err != nil {
+				return err
+			}
+			leafIndex = firstIndex + uint64(len(hashes))
+			groupCount++
+		}
+	}
+	return s.Sync()
+}
+
+// checkLeaves reports whether the accumulator's leaves from firstIndex to lastIndex, which share a group, are stored. If so,
+// it restores the nodes above them, which a power loss can have taken.
+func (s *Store) checkLeaves(firstIndex, lastIndex uint64) (isComplete bool, _ error) {
+	name, offset := layout.AccumulatorTree.LocateNode(0, firstIndex)
+	leafCount := int(lastIndex - firstIndex + 1)
+	stored, err := s.files.readRange(name, offset, int64(leafCount)*protocol.HashSize)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	leaves, isComplete := layout.DecodeNodes(stored, leafCount)
+	if err != nil || !isComplete {
+		return false, err
+	}
+	return true, s.writeLeaves(firstIndex, leaves[:1])
+}
+
+func (s *Store) writeLeaves(firstIndex uint64, hashes []protocol.Hash) (err error) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	for index := 0; index < len(hashes) && err == nil; index++ {
+		err = s.files.writeLeaf(layout.AccumulatorTree, firstIndex+uint64(index), hashes[index])
+	}
+	return err
 }

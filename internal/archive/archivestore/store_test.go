@@ -249,6 +249,27 @@ func TestDroppedSegmentsLeaveTheirHashes(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestFilledHashesProveTheBlocksBeforeAGap(t *testing.T) {
+	dropped := appendBlocks(t, openStore(t, vfs.NewMem()), blocks)
+	require.NoError(t, dropped.DropBelow(blockCount))
+	fork := archivetest.NewChain(archivetest.Options{ActivationHeight: 1, TransfersPerBlock: 1, Seed: 1})
+	forged := appendBlocks(t, openStore(t, vfs.NewMem()), fork.AppendBlocks(blockCount))
+	for _, gap := range []eventlog.HeightRange{{First: 32, Last: 128}, {First: 2, Last: 2}, {First: 64, Last: 65}, {First: 100, Last: blockCount}} {
+		store := appendBlocks(t, openStore(t, vfs.NewMem()), slices.Concat(blocks[:gap.First-1], blocks[gap.Last:]))
+		require.NoError(t, store.FillHashes(t.Context(), newReader(forged), chain.Anchor, eventlog.Ranges{gap}))
+		_, err := newReader(store).ReadBlock(t.Context(), chain.Anchor, 1, nil)
+		require.ErrorIs(t, err, archive.ErrUnavailable, "gap %v", gap)
+
+		require.NoError(t, store.FillHashes(t.Context(), newReader(forged, dropped), chain.Anchor, eventlog.Ranges{gap}))
+		_, err = newReader(store).ReadBlock(t.Context(), chain.Anchor, 1, nil)
+		require.NoError(t, err, "gap %v", gap)
+		for _, block := range blocks[:blockCount-1] {
+			_, err := newReader(store).ProveBlock(t.Context(), chain.Anchor, protocol.BlockLeaf{Height: block.Header.Height(), BlockHash: block.Header.Hash()})
+			require.NoError(t, err, "gap %v", gap)
+		}
+	}
+}
+
 func TestArchiveOfAnotherLedgerOrFormatIsRefused(t *testing.T) {
 	memory := vfs.NewMem()
 	other := protocol.LedgerIdentity{LedgerID: "osprey"}

@@ -190,7 +190,11 @@ func (f *Follower) runPass(ctx context.Context) error {
 	if err := f.indexDuring(ctx, func(ctx context.Context) error { return f.copySegments(ctx, archives, anchor, tip.Height) }); err != nil {
 		return err
 	}
-	oldGaps, err := f.oldHistory.RunPass(ctx, archives, anchor, f.listMissingHeights().Intersect(eventlog.HeightRange{Last: tip.Height}))
+	missing := f.listMissingHeights().Intersect(eventlog.HeightRange{Last: tip.Height})
+	if err := f.Index.Archive.FillHashes(ctx, archives.Reader, anchor, missing); err != nil {
+		return err
+	}
+	oldGaps, err := f.oldHistory.RunPass(ctx, archives, anchor, missing)
 	if err != nil || ctx.Err() != nil {
 		return err
 	}

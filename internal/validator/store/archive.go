@@ -88,6 +88,11 @@ func (s *Store) FillFromArchives(ctx context.Context, reader *archive.Reader, an
 				return s.disk.RecordFailure(err)
 			}
 		}
+		if unavailableErr != nil {
+			if err := s.archive.FillHashes(ctx, reader, anchor, gaps); err != nil {
+				return s.disk.RecordFailure(err)
+			}
+		}
 		return unavailableErr
 	})
 }
