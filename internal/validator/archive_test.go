@@ -85,14 +85,18 @@ func TestRetentionDeletesASegmentOnlyOnceAnArchiveServesIt(t *testing.T) {
 		node.config.Archives = []string{url}
 	}
 	startNodes(c.nodes...)
+	// A node that starts late restores a snapshot, and then has only the end of the segment.
 	hasSegment := func(node *testNode) bool {
-		_, err := os.Stat(filepath.Join(node.getArchiveDirectory(), segmentName))
-		return err == nil
+		_, sealedErr := os.Stat(filepath.Join(node.getArchiveDirectory(), segmentName))
+		_, partialErr := os.Stat(filepath.Join(node.getArchiveDirectory(), layout.Blocks.FormatSegmentName(1, layout.PartialSuffix)))
+		return sealedErr == nil || partialErr == nil
 	}
 	waitForLog(confirmed, "verified old history at the archives")
 	require.Eventually(t, func() bool { return !hasSegment(confirmed) }, waitTimeout, pollInterval)
-	require.False(t, confirmed.searchesHeight(1))
+	require.False(t, confirmed.searchesHeight(layout.SegmentBlocks))
 	waitForLog(unconfirmed, "history is kept beyond history_retention")
 	require.NotZero(t, requestCount.Load())
-	require.True(t, hasSegment(unconfirmed) && unconfirmed.searchesHeight(1))
+	require.True(t, hasSegment(unconfirmed))
+	// A node refuses queries while it catches up with its peers.
+	require.Eventually(t, func() bool { return unconfirmed.searchesHeight(layout.SegmentBlocks) }, waitTimeout, pollInterval)
 }
