@@ -42,7 +42,7 @@ Three faults of the messages were fixed:
 - The wait of 150 s printed "ledger is unavailable" once a second, although the ledger answered.
 - The error for a reused ID named no remedy.
 
-These behaviors remain. [The guide](../docs/payout.md#the-default-ledger) now describes the first two.
+The test also found these behaviors. The first now applies only to a new store, and the second is fixed. The third remains.
 
 - One base unit that anyone sends to a key's account on Kestrel makes its runs on Osprey need `--ledger`.
 - If Osprey is selected while a run on Kestrel has started to pay, that run exits with code 10 and warns that a transaction may have

@@ -62,7 +62,8 @@ func TestPayoutWithoutLedgerFlagPaysFromOneLedger(t *testing.T) {
 	keyPath := l.createKey()
 	l.fundKey(keyPath, "osprey", "uosp")
 	l.requireExit(0, "Recording on ledger osprey", t.TempDir(), formatPayoutRow("1", "osprey"), "--key", keyPath)
-	l.requireExit(0, "1 of 1", t.TempDir(), formatPayoutRow("2", "osprey"), "--key", keyPath)
+	directory := t.TempDir()
+	l.requireExit(0, "1 of 1", directory, formatPayoutRow("2", "osprey"), "--key", keyPath)
 	statuses, err := l.Osprey.FindPayments(t.Context(), devnettest.LoadKey(t, keyPath).Address(),
 		[]protocol.PaymentID{protocol.DerivePaymentID(payoutfile.ClaimIdentifier), protocol.DerivePaymentID("1")})
 	require.NoError(t, err)
@@ -73,6 +74,9 @@ func TestPayoutWithoutLedgerFlagPaysFromOneLedger(t *testing.T) {
 	l.fundKey(keyPath, "kestrel", "uusd")
 	l.requireExit(console.ExitUsage, "has selected ledger osprey", t.TempDir(), formatPayoutRow("3", "kestrel"), "--key", keyPath)
 	l.requireExit(0, "1 of 1", t.TempDir(), formatPayoutRow("3", "kestrel"), "--key", keyPath, "--ledger", "kestrel")
+
+	// Anyone can send such funds, so they do not stop a store that has confirmed the selection.
+	l.requireExit(0, "1 of 1", directory, formatPayoutRow("4", "osprey"), "--key", keyPath)
 }
 
 // A payment that is pending on the first ledger can execute once the emptied account is funded again.

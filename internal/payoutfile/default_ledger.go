@@ -24,6 +24,7 @@ import (
 //
 // Once the claim has executed, no run submits a new transaction to the first ledger. An earlier transaction has a funded height
 // within fundsWindow of its expiry, so it has expired when the second condition holds. A lookup of its ID is then final.
+// Funds that arrive on the first ledger afterwards change nothing, so the condition must hold only once.
 
 // ClaimIdentifier has uppercase letters, so no normalized id equals it.
 const ClaimIdentifier = "proofrelay/payout/DEFAULT-LEDGER"
@@ -96,6 +97,9 @@ func (d *DefaultLedger) checkFirstLedger(ctx context.Context, sender protocol.Ad
 }
 
 func (d *DefaultLedger) checkSecondLedger(ctx context.Context, sender protocol.Address) error {
+	if isConfirmed, err := claimsTable.Read(d.Store, d.Ledger.ID()); isConfirmed || err != nil {
+		return err
+	}
 	first := d.Ledger.Counterparty()
 	balances, err := first.GetBalances(ctx, sender)
 	if err != nil {
@@ -103,9 +107,6 @@ func (d *DefaultLedger) checkSecondLedger(ctx context.Context, sender protocol.A
 	}
 	if len(balances.Coins) > 0 {
 		return fmt.Errorf("the key also has funds on ledger %s, and %w", first.ID(), ErrLedgerRequired)
-	}
-	if isConfirmed, err := claimsTable.Read(d.Store, d.Ledger.ID()); isConfirmed || err != nil {
-		return err
 	}
 	if err := d.executeClaim(ctx, sender); err != nil {
 		return fmt.Errorf("select ledger %s for the key: %w", d.Ledger.ID(), err)

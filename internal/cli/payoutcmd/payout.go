@@ -190,6 +190,13 @@ func loadEarlierEntries(payer *payout.Payer, withdrawals []payout.Withdrawal) ([
 	return entries, nil
 }
 
+// isRefusedBeforeSigning reports whether err is a usage error, and none of entries has a transaction. An entry leaves
+// payout.StateUnsigned for good before its transaction is submitted, and one with a Failure may have an unproven payment.
+func isRefusedBeforeSigning(err error, entries []*payout.Entry) bool {
+	return err != nil && console.GetExitCode(err) == console.ExitUsage &&
+		!slices.ContainsFunc(entries, func(entry *payout.Entry) bool { return entry.State != payout.StateUnsigned || entry.Failure != nil })
+}
+
 func runPayout(ctx context.Context, app *console.Application, path string, options *payoutFlags) error {
 	network, err := app.LoadNetwork()
 	if err != nil {
@@ -238,6 +245,7 @@ func runPayout(ctx context.Context, app *console.Application, path string, optio
 		app.Payment.MarkSubmitted()
 		progress.paidEarlierCount = countEntries(entries)[payout.StatePaid]
 	} else {
+		app.Payment.MayBeSubmitted = !isRefusedBeforeSigning(err, entries)
 		err = cmp.Or(err, payoutfile.ForgetRemovedIDs(file, path, withdrawals))
 	}
 	err = cmp.Or(err, checkPayoutOutcome(entries))

@@ -39,3 +39,14 @@ func TestReusedIDErrorNamesTheRemedy(t *testing.T) {
 	require.ErrorIs(t, err, payout.ErrReusedID)
 	require.ErrorContains(t, err, "give it a new id")
 }
+
+func TestRefusalKeepsItsExitCodeOnlyWithoutAnyTransaction(t *testing.T) {
+	refusal, unsigned := console.NewUsageError("pass --ledger"), &payout.Entry{State: payout.StateUnsigned}
+	require.True(t, isRefusedBeforeSigning(refusal, []*payout.Entry{unsigned}))
+	require.False(t, isRefusedBeforeSigning(errors.New("another failure"), []*payout.Entry{unsigned}))
+	for _, entry := range []*payout.Entry{
+		{State: payout.StateSigned}, {State: payout.StatePaid}, {State: payout.StateUnsigned, Failure: errors.New("unproven")},
+	} {
+		require.False(t, isRefusedBeforeSigning(refusal, []*payout.Entry{unsigned, entry}), entry.State)
+	}
+}
