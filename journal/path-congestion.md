@@ -192,3 +192,22 @@ up to 390 admitted wallets per second. After the load, the first block had p99 1
 
 The two runs from before this work finished fewer wallets, but sooner: 162 and 167/s at 21 and 28 s. The cause of the difference was not isolated. A wallet now takes fewer bytes, so more are admitted in every other block,
 and the harness has changed too. The SDK's wait explains only about 3 s of it.
+
+## The wallets' retries in a model
+
+`TestKnownBugRetriesCollapseALinkThatCouldCarryTheLoad` runs the real wait rule over a simulated link with one queue. A wallet needs three transmissions to open a watch and two for its result, and gateways refuse
+a connection behind 150 ms of queue. The model has no signing, pacing or packet loss. With one connection per wallet and no refusals, the link carries 90% of its capacity at a p99 of 13.95 s.
+
+With the rule, it is on time at 60%, late at 70%, and collapses at 80%. These changes were tried in the model, for 190 s of load.
+
+| Change | p99 at 70%, s | Finished at 80% | Connections per wallet at 80% | Cost |
+|---|---|---|---|---|
+| None | 23.2 | 25% | 6.0 | |
+| Twice the timeout for the receipt | 23.5 | 26% | 5.8 | A dropping gateway costs more slots. |
+| 3 s instead of 750 ms for a probe's answer | 23.3 | 28% | 5.3 | Each withholding gateway costs 2 s more. |
+| A backoff after the first refusal too | 13.95 | 32% | 5.3 | One gateway that refuses everyone delays its wallets by a second. |
+| A first backoff of 4 s after refusals | 23.3 | 45% | 4.3 | A brief refusal costs slots. |
+| Deadlines spread over half of the arrival time | 23.5 | 25% | 6.0 | Younger wallets notice a withheld result later. |
+| No probe while a wallet has a watch | 22.6 | 65% | 3.6 | A withholding gateway is never left. |
+
+None ends the collapse, and each costs time when a gateway misbehaves, so none was kept. The backoff after the first refusal is the one to try on a real link.
