@@ -9,5 +9,17 @@ func NewHandle(ledger *Ledger) Handle { return Handle{ledger: ledger} }
 
 func (h Handle) getLedger() *Ledger { return h.ledger }
 
-// Unwrap returns the Ledger of a *client.Ledger, or of any other value that embeds a Handle.
-func Unwrap(wrapper interface{ getLedger() *Ledger }) *Ledger { return wrapper.getLedger() }
+// Wrapper is a *client.Ledger, or a pointer to any other type that embeds a Handle.
+type Wrapper interface {
+	comparable
+	getLedger() *Ledger
+}
+
+// Unwrap returns the Ledger of wrapper, or nil if wrapper is nil.
+func Unwrap[W Wrapper](wrapper W) *Ledger {
+	var nilWrapper W
+	if wrapper == nilWrapper {
+		return nil
+	}
+	return wrapper.getLedger()
+}
