@@ -99,4 +99,6 @@ func TestRetentionDeletesASegmentOnlyOnceAnArchiveServesIt(t *testing.T) {
 	require.True(t, hasSegment(unconfirmed))
 	// A node refuses queries while it catches up with its peers.
 	require.Eventually(t, func() bool { return unconfirmed.searchesHeight(layout.SegmentBlocks) }, waitTimeout, pollInterval)
+	require.Eventually(t, func() bool { return unconfirmed.log.containsText("restored snapshot") || unconfirmed.searchesHeight(1) },
+		waitTimeout, pollInterval)
 }
