@@ -35,7 +35,7 @@ The change did not help. Osprey's p99 was then 20.7, 28.9 and 17.5 s, against 16
 |---|---|---|
 | A large block that passed the middle of the interval counted wholly toward its selection, which was then certain. Each block's share was also fixed by the state of its time, which a growing load makes too small. | Only the part in the second half counts, the rate is 3 instead of 4, and the current state sets the interval. | With blocks of 2.4 million operations and 8 million entries, selections were 0.6 intervals apart, and are now over 0.7 in the test. Four validators wrote 5, 7 and 7 checkpoints, against 8 and 8 before and 4, 7 and 5 in release 0.3.0. |
 | Writes began 3 s after Osprey's slot, while Kestrel delivered that block. | They begin after 5 to 7 s. | Not isolated. In one full run, seven simultaneous writes lasted into the next Osprey block, and 143,000 transfers missed their slot. |
-| Replay IDs took the state past 10 million entries, so the bound on the hold applied again, and all seven validators wrote in one slot. | The bound depends on the accounts, whose trie is what a hold copies. | Found in the runs below, and not measured since. The longest replay of such a state grows from 11 to 15 million operations. |
+| Replay IDs took the state past 10 million entries, so the bound on the hold applied again, and all seven validators wrote in one slot. | The bound depends on the accounts, whose trie is what a hold copies. | None: it was [measured and reverted](#spreading-did-not-help). |
 
 The tables omit small runs whose cores a build or a test suite shared. One with both changes had a p99 of 18.1 s from Kestrel, and one without them 42.8 s from Osprey, with 6 checkpoints.
 
@@ -52,3 +52,19 @@ The first two changes then alternated with release 0.3.0 at full size, on an oth
 The two are equal within their variation. **That does not prove that checkpoints caused the earlier difference,** because the unchanged code was not in this comparison, and release 0.3.0
 collapsed once too. The processors were under 15% idle during most large blocks, and validators refused 1 to 15 million submissions at `signature_backlog` in every run.
 At that limit a small disturbance decides a run. Kestrel split half of the Osprey blocks over two of its own, which release 0.3.0 did only in its collapse; it had late blocks instead.
+
+## Spreading did not help
+
+The third change, commit 90e0fc7b, then alternated with release 0.3.0 on another machine of the same kind.
+
+| | Release 0.3.0 | With all three changes |
+|---|---|---|
+| p99 from Osprey (s) | 58.6, 18.8, 15.7 | 17.6, 24.4, 17.9 |
+| Maximum from Osprey (s) | 73.0, 19.3, 16.1 | 24.2, 30.6, 24.6 |
+| p99 from Kestrel (s) | 45.7, 18.4, 15.6 | 15.4, 15.7, 15.5 |
+| Missed slots | 7,586,000, 26,000, 4,900 | 194,000, 577,000, 107,000 |
+| Time that the processors waited for their host (s) | 108, 28, 14 | 8, 7, 9 |
+
+Each run was worse from Osprey than the median run without that change, although the host withheld little. A likely reason is that spreading disturbs three slots instead of one on a machine
+that all validators share. Separate machines might favor it, but that was not measured, and it also lengthened the longest replay from 11 to 15 million operations. It is therefore reverted.
+The two comparisons did not alternate with each other, so this is a choice on weak evidence.

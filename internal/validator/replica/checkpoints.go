@@ -26,11 +26,10 @@ const (
 	// selectionsPerInterval is the rate at which heights are selected in the second half of an interval. Selections are
 	// then three quarters of an interval apart on average.
 	selectionsPerInterval = 3
-	// A selected state waits for its write during at most maxHoldTime. Its balance trie shares no memory with later ones
-	// wherever those have changed, so a state of over largeAccountCount accounts also waits for at most maxHoldOperations.
+	// A selected state waits for its write during at most maxHoldTime. It shares no memory with later states wherever
+	// those have changed, so a state of over maxCheckpointOperations entries also waits for at most maxHoldOperations.
 	maxHoldTime       = 2 * time.Minute
 	maxHoldOperations = 1_000_000
-	largeAccountCount = 10_000_000
 )
 
 // checkpointer decides when to write a checkpoint, and passes that state to a background writer.
@@ -75,7 +74,7 @@ func (c *checkpointer) recordBlock(result *ledger.Result) {
 	counts := result.Counts
 	operationCount := blockOperations + counts.Transactions + len(result.Skipped) + counts.CreditedPackets +
 		counts.AcknowledgedPackets + counts.RefundedPackets
-	c.recordState(result.State, result.State.Height(), operationCount, measureState(result.State))
+	c.recordState(result.State, result.State.Height(), operationCount, countEntries(result.State))
 	if c.held == nil || c.holdShare > 0 {
 		return
 	}
@@ -87,8 +86,8 @@ func (c *checkpointer) recordBlock(result *ledger.Result) {
 }
 
 // recordState updates the held state after a block of operationCount operations.
-func (c *checkpointer) recordState(state *ledger.State, height uint64, operationCount int, size stateSize) {
-	intervalOperations := min(max(size.entryCount, minCheckpointOperations), maxCheckpointOperations)
+func (c *checkpointer) recordState(state *ledger.State, height uint64, operationCount, entryCount int) {
+	intervalOperations := min(max(entryCount, minCheckpointOperations), maxCheckpointOperations)
 	computeShare := func(operationCount int, blockCount uint64) float64 {
 		return max(float64(operationCount)/float64(intervalOperations), float64(blockCount)/float64(c.maxBlockCount))
 	}
@@ -98,7 +97,7 @@ func (c *checkpointer) recordState(state *ledger.State, height uint64, operation
 	blockShare, intervalShare := computeShare(operationCount, 1), computeShare(c.operationCount, c.blockCount)
 	// A hold ends within half of an interval, and so by the next selection.
 	holdStep := max(2*blockShare, c.blockInterval.Seconds()/maxHoldTime.Seconds())
-	if size.accountCount > largeAccountCount {
+	if entryCount > maxCheckpointOperations {
 		holdStep = max(holdStep, float64(operationCount)/maxHoldOperations)
 	}
 	c.holdShare -= holdStep
@@ -110,7 +109,7 @@ func (c *checkpointer) recordState(state *ledger.State, height uint64, operation
 	c.holdShare = 0
 	// The selected block counts, so that a hold of few large blocks can also be empty. A state that replaces an
 	// unwritten one is overdue.
-	if size.entryCount >= minCheckpointOperations && c.held == nil {
+	if entryCount >= minCheckpointOperations && c.held == nil {
 		c.holdShare = rand.Float64() - holdStep
 	}
 	c.held = state
@@ -124,12 +123,8 @@ func hashHeight(height uint64) float64 {
 	return float64(binary.BigEndian.Uint32(hash[:])) / (1 << 32)
 }
 
-// stateSize describes a state. Its entries are the accounts, the replay IDs and the unsettled packets.
-type stateSize struct{ entryCount, accountCount int }
-
-func measureState(state *ledger.State) stateSize {
-	accountCount := state.AccountCount()
-	return stateSize{entryCount: accountCount + state.ReplayIDCount() + state.Channels().LiveCounts().Packets, accountCount: accountCount}
+func countEntries(state *ledger.State) int {
+	return state.AccountCount() + state.ReplayIDCount() + state.Channels().LiveCounts().Packets
 }
 
 // computeCheckpointDelay moves the start of a large checkpoint to the middle sixth of a slot of the slower ledger. The slowest
@@ -187,7 +182,7 @@ func (r *Replica) writeCheckpoints(ctx context.Context) error {
 	for {
 		select {
 		case state := <-r.checkpoints.requests:
-			_ = poll.Sleep(ctx, computeCheckpointDelay(slower, measureState(state).entryCount, r.options.Now()))
+			_ = poll.Sleep(ctx, computeCheckpointDelay(slower, countEntries(state), r.options.Now()))
 			if ctx.Err() != nil {
 				continue
 			}

@@ -26,7 +26,7 @@ func TestOnlyALargeCheckpointWaitsForTheMiddleOfTheSlot(t *testing.T) {
 func listCheckpoints(startHeight uint64) (selectedHeights, writeHeights []uint64) {
 	c := &checkpointer{maxBlockCount: math.MaxUint64, blockInterval: 2 * time.Second}
 	for height := startHeight + 1; height <= 20_000; height++ {
-		c.recordState(new(ledger.State), height, 5000+int(height%11)*1000, stateSize{entryCount: 5_000_000})
+		c.recordState(new(ledger.State), height, 5000+int(height%11)*1000, 5_000_000)
 		if c.blockCount == 0 {
 			selectedHeights = append(selectedHeights, height)
 		}
@@ -59,7 +59,7 @@ func TestLargeBlocksDoNotShortenTheInterval(t *testing.T) {
 		c := &checkpointer{maxBlockCount: math.MaxUint64, blockInterval: 12 * time.Second}
 		selectionCount := 0
 		for height := range uint64(blockCount) {
-			if c.recordState(new(ledger.State), height, operationCount, stateSize{entryCount: entryCount}); c.blockCount == 0 {
+			if c.recordState(new(ledger.State), height, operationCount, entryCount); c.blockCount == 0 {
 				selectionCount++
 			}
 		}
@@ -69,9 +69,9 @@ func TestLargeBlocksDoNotShortenTheInterval(t *testing.T) {
 
 func TestGrowingStateLengthensTheCurrentInterval(t *testing.T) {
 	c := &checkpointer{maxBlockCount: math.MaxUint64, blockInterval: 12 * time.Second}
-	c.recordState(new(ledger.State), 1, 490_000, stateSize{entryCount: 1_000_000})
-	c.recordState(new(ledger.State), 2, 1_100_000, stateSize{entryCount: 3_200_000})
-	c.recordState(new(ledger.State), 3, 1_100_000, stateSize{entryCount: 5_400_000})
+	c.recordState(new(ledger.State), 1, 490_000, 1_000_000)
+	c.recordState(new(ledger.State), 2, 1_100_000, 3_200_000)
+	c.recordState(new(ledger.State), 3, 1_100_000, 5_400_000)
 	require.Nil(t, c.held)
 }
 
@@ -84,7 +84,7 @@ func TestValidatorsSpreadTheirWritesOverSeveralLargeBlocks(t *testing.T) {
 		height := uint64(0)
 		for c.held == nil || c.holdShare > 0 {
 			height++
-			c.recordState(new(ledger.State), height, 1_200_000, stateSize{entryCount: 7_000_000})
+			c.recordState(new(ledger.State), height, 1_200_000, 7_000_000)
 		}
 		writeCounts[height]++
 	}
@@ -94,15 +94,9 @@ func TestValidatorsSpreadTheirWritesOverSeveralLargeBlocks(t *testing.T) {
 	}
 }
 
-func TestReplayIDsDoNotShortenTheHold(t *testing.T) {
-	c := &checkpointer{maxBlockCount: math.MaxUint64, held: new(ledger.State), holdShare: 1}
-	c.recordState(new(ledger.State), 1, maxHoldOperations, stateSize{entryCount: 11_000_000, accountCount: 5_000_000})
-	require.InDelta(t, 0.8, c.holdShare, 0.001)
-}
-
 func TestHoldOfAVeryLargeStateEndsAfterMaxHoldOperations(t *testing.T) {
 	c := &checkpointer{maxBlockCount: math.MaxUint64, held: new(ledger.State), holdShare: 1}
-	c.recordState(new(ledger.State), 1, maxHoldOperations, stateSize{entryCount: 100_000_000, accountCount: 100_000_000})
+	c.recordState(new(ledger.State), 1, maxHoldOperations, 100_000_000)
 	require.LessOrEqual(t, c.holdShare, 0.0)
 }
 
