@@ -1,6 +1,7 @@
 package database_test
 
 import (
+	"strings"
 	"sync"
 	"testing"
 
@@ -89,5 +90,26 @@ func TestPostgresURLVerifiesRemoteServersAndRefusesPasswords(t *testing.T) {
 		_, err := database.ParsePostgresURL(location)
 		require.Error(t, err, location)
 		require.NotContains(t, err.Error(), "s3cret")
+	}
+}
+
+func TestDatabaseThatCannotStoreEveryMemoIsRefused(t *testing.T) {
+	server := custodytest.StartPostgres(t)
+	for encoding, isAccepted := range map[string]bool{"sql_ascii": true, "latin1": false, "euc_jp": false} {
+		server.RunSQL("CREATE DATABASE " + encoding + " ENCODING '" + encoding + "' TEMPLATE template0")
+		db, err := database.Open(t.Context(), strings.Replace(server.URL, "/postgres?", "/"+encoding+"?", 1))
+		require.NoError(t, err)
+		require.NoError(t, db.Query(t.Context(), nil, `SELECT 1`), "an exchange's database is imported in any encoding")
+		err = db.Migrate(t.Context(), database.Schema{Name: "test", Migrations: [][]string{{`CREATE TABLE memos (memo TEXT)`}}})
+		if isAccepted {
+			require.NoError(t, err)
+			var memo string
+			require.NoError(t, db.Exec(t.Context(), `INSERT INTO memos VALUES ($1)`, "😀"))
+			require.NoError(t, db.Query(t.Context(), database.ScanInto(&memo), `SELECT memo FROM memos`))
+			require.Equal(t, "😀", memo)
+		} else {
+			require.ErrorContains(t, err, "has encoding "+strings.ToUpper(encoding)+", expected UTF8")
+		}
+		require.NoError(t, db.Close())
 	}
 }

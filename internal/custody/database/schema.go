@@ -21,6 +21,9 @@ const createVersionTable = `CREATE TABLE IF NOT EXISTS schema_versions (name TEX
 
 // Migrate brings the database to the version of each of schemas, and refuses a newer one. Several processes may call it at once.
 func (db *DB) Migrate(ctx context.Context, schemas ...Schema) error {
+	if err := db.checkEncoding(ctx); err != nil {
+		return err
+	}
 	if err := db.Write(ctx, db.newSchemaBatch(createVersionTable)); err != nil {
 		return err
 	}
@@ -28,6 +31,22 @@ func (db *DB) Migrate(ctx context.Context, schemas ...Schema) error {
 		if err := db.migrateSchema(ctx, schema); err != nil {
 			return fmt.Errorf("migrate schema %s: %w", schema.Name, err)
 		}
+	}
+	return nil
+}
+
+// checkEncoding refuses a PostgreSQL database that cannot store every Unicode character, because one customer's memo would
+// then stop the scan of all deposits. SQL_ASCII stores the bytes unchanged.
+func (db *DB) checkEncoding(ctx context.Context) error {
+	if _, isPostgres := db.driver.(*postgresDriver); !isPostgres {
+		return nil
+	}
+	var encoding string
+	if err := db.Query(ctx, ScanInto(&encoding), `SELECT current_setting('server_encoding')`); err != nil {
+		return err
+	}
+	if encoding != "UTF8" && encoding != "SQL_ASCII" {
+		return fmt.Errorf("the database has encoding %s, expected UTF8; create it with ENCODING 'UTF8' TEMPLATE template0", encoding)
 	}
 	return nil
 }
