@@ -163,6 +163,7 @@ reports that turned out not to be bugs, and the [leads without a reproduction](b
 - [where-the-time-goes-10k](where-the-time-goes-10k.md): A breakdown of the time at 10,000 wallets per second.
 - [gateway-scale-out](gateway-scale-out.md): Wallets against gateways on separate machines.
 - [gateways-on-separate-machines](gateways-on-separate-machines.md): Whether capacity grows linearly with the number of gateway machines.
+- [measurements-0.3.0](measurements-0.3.0.md): The figures of release 0.3.0 on one machine and on many.
 - [three-sites](three-sites.md): Wallets in three distant sites.
 
 ## The benchmark harness

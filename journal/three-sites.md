@@ -1,6 +1,6 @@
 # Wallets in three sites
 
-The setup is that of [the performance page](../docs/performance.md), which has the final figures. Each is from one run.
+The setup is that of [the measurements of release 0.3.0](measurements-0.3.0.md), which has the final figures. Each is from one run.
 
 | Run | Finding |
 |---|---|
