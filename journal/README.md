@@ -189,5 +189,6 @@ reports that turned out not to be bugs, and the [leads without a reproduction](b
 - [custody-independent-test](custody-independent-test.md): The findings of an independent tester (a model) in the custody service.
 - [manual-independent-test](manual-independent-test.md): The findings of an independent tester (a model) in the guides and in the default ledger of payouts.
 - [recorded-check-of-release-0.4.0](recorded-check-of-release-0.4.0.md): The check of recorded requests against the promises, for release 0.4.0.
+- [final-recorded-check-of-release-0.4.0](final-recorded-check-of-release-0.4.0.md): That check after the last fixes, with Byzantine proposers and wrong clocks.
 - [reclassified-known-issues](reclassified-known-issues.md): Which known issues left the list without a fix, and why.
 - [release-check-0.4.0](release-check-0.4.0.md): The regression cases, upgrades, old programs and installation, checked for release 0.4.0.
