@@ -21,7 +21,8 @@ The first runs with evidence for waits failed the rule `request-count`. About 35
 showed the stall. Each wallet then made 1.1 requests a second until the repair, most of them to validators. With that fixed, the 11 minute run's
 wallets make about five requests each, and the test allows one more per ten minutes.
 
-The five hours have not yet been completed with the fixes below.
+With the fixes below, the five hours passed at commit 97821b87, in one run: 451,474 transfers were acknowledged and 6 refunded, with no violation. It took 85 minutes of CPU time, and had
+7.3 GB resident near its end. An earlier run with those fixes ended when other work filled the disk, and its report was lost.
 
 ## Why five hours failed
 
