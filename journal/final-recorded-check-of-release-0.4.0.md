@@ -42,8 +42,8 @@ Seeds 1 to 1,000 each ran to their end once: 263 on d002d4b3 and 737 on 826300eb
 
 | Seed | Violation | Cause |
 |---|---|---|
-| 3 | A wallet made 39 requests, and the limit is 33. It verified its credit after 10.1 s. | All gateways crashed for 1.6 s, so the wallet watched a validator. A validator sends no receipt, so the receipt timeout started a watch at a second one. Both then looked up the batch and its proofs. The rule of 97821b87 has the same timeout. |
-| 137 | The final audit began at height 18, and counted 3,265 of Kestrel's 3,267 packets. Every balance and outcome was right. | On an upgraded network, an audit [starts where a quorum has the blocks](../docs/upgrade.md#audits). The check's client listed no gateway, two of four validators pruned, and a wiped one had so far fetched only the blocks from 17 on. The audit reported that truthfully. The test should request height 1. |
+| 3 | A wallet made 39 requests, and the limit is 33. It verified its credit after 10.1 s. | All gateways crashed for 1.6 s, so the wallet watched a validator. A validator sends no receipt, so the receipt timeout started a watch at a second one. Both then looked up the batch and its proofs. The rule of 97821b87 has the same timeout. It is a [known issue](bugs/wallet-watches-two-validators.md). |
+| 137 | The final audit began at height 18, and counted 3,265 of Kestrel's 3,267 packets. Every balance and outcome was right. | On an upgraded network, an audit [starts where a quorum has the blocks](../docs/upgrade.md#audits). The check's client listed no gateway, two of four validators pruned, and a wiped one had so far fetched only the blocks from 17 on. It is a [known issue](bugs/audit-skips-served-blocks.md). |
 
 ## Other runs that failed
 
