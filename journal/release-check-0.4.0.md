@@ -45,7 +45,7 @@ Three stress cases show two [known issues](../docs/known-issues.md):
   Wallets that used the validators did not fail. No run had a quiet machine.
 - Under 60,000 watches of one transfer, one of 72 wallets failed, and none in the earlier passes.
 
-In the second pass, a million payments to clustered addresses took a validator's anonymous memory from 26 MB to 465 MB, with its pools and caches. The case's report has 4.4 GB for three million on 0.3.0.
+A million payments to clustered addresses took a validator's anonymous memory from 27 MB to 464 MB, with its pools and caches. The case's report has 4.4 GB for three million on 0.3.0.
 
 ### Cases whose mechanism is gone
 
@@ -111,7 +111,7 @@ The programs leave out what the changelog lists as gone: signing windows, and th
 |---|---|
 | `make demo` on a clean clone with two shared cores | Passes in 565 s, nearly all of it compilation. The earlier passes took 415 s and 166 s. |
 | `go install ./cmd/...` and the quick start, on the same cores, with a free port range | Pass in 41 s and 26 s, and leave the clone clean. |
-| `make test` on two shared cores | It had not finished when this was written. |
+| `make test` on two shared cores | **Not finished.** It was stopped after 30 minutes with a warm build cache, when 142 of 150 packages had passed and none had failed. The rest were `test/promisecheck`, `test/simulation`, their subpackages, `test/systemd` and `test/upgrade`. The first pass took 39 minutes, with three failures: the retention test above, and two whose build cache was trimmed during the run. The second pass was abandoned after it met a panic of `status`, which 826300eb fixed. |
 | `make dist PLATFORMS=linux/amd64` | The checksum, the unpacking, the links of the manual, and the demo with an empty environment pass. |
 | `go install` and `go get` from a local git URL, with an empty module cache | The programs install, and the Go program above compiles. |
 | The TypeScript package, packed from a clone of that URL as its README says | It installs, and two runs of the README's program pay once. |
