@@ -164,6 +164,7 @@ reports that turned out not to be bugs, and the [leads without a reproduction](b
 - [gateway-scale-out](gateway-scale-out.md): Wallets against gateways on separate machines.
 - [gateways-on-separate-machines](gateways-on-separate-machines.md): Whether capacity grows linearly with the number of gateway machines.
 - [measurements-0.3.0](measurements-0.3.0.md): The figures of release 0.3.0 on one machine and on many.
+- [final-measurements-of-release-0.4.0](final-measurements-of-release-0.4.0.md): The last comparisons with release 0.3.0.
 - [three-sites](three-sites.md): Wallets in three distant sites.
 
 ## The benchmark harness
