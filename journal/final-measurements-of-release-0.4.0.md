@@ -23,7 +23,18 @@ therefore be too slow. The script that printed the reports failed on `wallets_10
 
 The hostile scenario's maximum was 69 to 79 s before the wait rule stopped keeping a stale gateway as its primary watch. It still misses its target of 26 s in all three runs.
 
+## The first working version
+
+`scenarios/compare_commits.json` sends 30,000 batched transfers a second, which commit a6ca786 supports. It alternated with 53eec4c9 three times. The table has medians, and a pair means from Kestrel / from Osprey.
+
+| Measure | a6ca786 | This release |
+|---|---|---|
+| p99 (s) | 16.94 / 16.69, and at worst 19.23 | 14.25 / 14.11, and at worst 14.28 |
+| p50 (s) | 9.10 / 10.95 | 8.34 / 8.26 |
+| CPU time per transfer (µs) | 36.8 / 42.3 | 34.7 / 35.6 |
+| Relay bytes per transfer | 57.6 | 62.8 |
+
 ## The fixed scenarios
 
-The scenarios of the performance page's last table ran once each on 3cf41c28 or 7d4195df. They shared a 32-core Xeon with CI, the simulation and the recorded checks, at load averages of up to 520.
+The scenarios of the performance page's last table ran once each on 3cf41c28 or 7d4195df. Except for `wallets`, they shared a 32-core Xeon with CI, the simulation and the recorded checks, at load averages of up to 520.
 `hostile_customers` and `hostile_customers_gateways` ran at the same time, although each can use the whole machine, which is the likely reason for their high latencies.
