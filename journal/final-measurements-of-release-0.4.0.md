@@ -36,5 +36,5 @@ The hostile scenario's maximum was 69 to 79 s before the wait rule stopped keepi
 
 ## The fixed scenarios
 
-The scenarios of the performance page's last table ran once each on 3cf41c28 or 7d4195df. Except for `wallets`, they shared a 32-core Xeon with CI, the simulation and the recorded checks, at load averages of up to 520.
+The scenarios of the performance page's last table ran once each on 3cf41c28 or 7d4195df. Except for `wallets`, they shared a 32-core AMD EPYC with CI, the simulation and the recorded checks, at load averages of up to 520.
 `hostile_customers` and `hostile_customers_gateways` ran at the same time, although each can use the whole machine, which is the likely reason for their high latencies.
