@@ -8,10 +8,18 @@ import (
 	"github.com/proofrelay/proofrelay/internal/archive"
 )
 
+// copyBufferBytes is the buffer through which http.ServeContent copies a file.
+const copyBufferBytes = 32 << 10
+
 // limitArchiveReads serves the files of a ledger's archive within the limits of other reads of stored data.
 func limitArchiveReads(files http.Handler) http.Handler {
 	return http.StripPrefix(archive.EndpointPath, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if err := admission.BeginRead(request.Context()); err != nil {
+		err := admission.BeginRead(request.Context())
+		if err == nil {
+			err = admission.ReserveStreamBuffer(request.Context(), copyBufferBytes)
+		}
+		if err != nil {
+			writer.Header().Set("Retry-After", "1")
 			http.Error(writer, err.Error(), http.StatusTooManyRequests)
 			return
 		}

@@ -65,7 +65,8 @@ func (c *Controller) getQuota(address netip.Addr) *addressQuota {
 // or until its response is encoded. An address first waits for its own slots and byte rate, so it
 // never has more than half of MaxConcurrentReads ahead of another address in the shared queue.
 //
-// Like the other functions in this file, it needs the context of a request that WrapHandler admitted.
+// Like the other functions in this file, it needs the context of a request that WrapHandler admitted. BeginRead and
+// EndRead also accept that of DetachContext, from one goroutine at a time.
 func BeginRead(ctx context.Context) error {
 	r := getRequestState(ctx)
 	if r.heldSlots != nil {
@@ -74,6 +75,7 @@ func BeginRead(ctx context.Context) error {
 	return r.acquireSlots(ctx, r.quota.readSlots, r.controller.readSlots, func() {
 		if debt := -r.quota.readBytes.Tokens(); debt > 0 {
 			r.controller.refusals.WithLabelValues("read_rate").Inc()
+			r.clearWriteDeadline()
 			select {
 			case <-time.After(time.Duration(debt / float64(r.quota.readBytes.Limit()) * float64(time.Second))):
 			case <-ctx.Done():
@@ -85,11 +87,18 @@ func BeginRead(ctx context.Context) error {
 // acquireSlots takes one of addressSlots, calls waitForRate, and takes one of sharedSlots. endRead returns both.
 func (r *requestState) acquireSlots(ctx context.Context, addressSlots, sharedSlots *semaphore.Weighted, waitForRate func()) error {
 	defer r.startWaiting()()
-	if addressSlots.Acquire(ctx, 1) != nil {
+	acquireSlot := func(slots *semaphore.Weighted) bool {
+		if ctx.Err() == nil && slots.TryAcquire(1) {
+			return true
+		}
+		r.clearWriteDeadline()
+		return slots.Acquire(ctx, 1) == nil
+	}
+	if !acquireSlot(addressSlots) {
 		return context.Cause(ctx)
 	}
 	waitForRate()
-	if sharedSlots.Acquire(ctx, 1) != nil {
+	if !acquireSlot(sharedSlots) {
 		addressSlots.Release(1)
 		return context.Cause(ctx)
 	}
@@ -132,6 +141,15 @@ func ReserveResponseBytes(ctx context.Context, byteCount int64) error {
 	return nil
 }
 
+// ReserveStreamBuffer charges a buffer of byteCount through which the handler copies the whole response. The written
+// bytes are then not charged, since they leave the memory.
+func ReserveStreamBuffer(ctx context.Context, byteCount int64) error {
+	r := getRequestState(ctx)
+	err := r.reserveBytes(byteCount)
+	r.isStreamed = err == nil
+	return err
+}
+
 // ChargeReadBytes charges to the address's byte rate data that the request loads but does not return.
 func ChargeReadBytes(ctx context.Context, byteCount int64) {
 	limiter := getRequestState(ctx).quota.readBytes
@@ -163,6 +181,9 @@ func WaitForSignal(ctx context.Context, signal <-chan struct{}, deadline time.Ti
 
 // startWaiting makes the request evictable, by cancellation of its context, until stopWaiting.
 func (r *requestState) startWaiting() (stopWaiting func()) {
+	if r.lease == nil {
+		return func() {}
+	}
 	r.isWaiting.Store(true)
 	r.lease.SetEvictable(true)
 	return func() {

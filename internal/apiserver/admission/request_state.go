@@ -31,8 +31,9 @@ type requestState struct {
 	class      Class
 	connection *connection
 	quota      *addressQuota
-	lease      *membudget.Lease
-	// isForwarded is set if a trusted proxy named the client.
+	// lease is nil on a hijacked connection.
+	lease *membudget.Lease
+	// isForwarded is set if a trusted proxy named the client, and may use the connection for another one next.
 	isForwarded bool
 	// isWaiting is set while the handler, and not a read or write of a body, is blocked.
 	isWaiting atomic.Bool
@@ -48,6 +49,8 @@ type requestState struct {
 	writeDeadline time.Time
 	// prepaidBytes is the part of the lease that Write may use without a further charge.
 	prepaidBytes int64
+	// isStreamed is set by ReserveStreamBuffer.
+	isStreamed bool
 	// responseBytes is the sum of ReserveResponseBytes, each byte of which is in memory copyCount times.
 	responseBytes int64
 	copyCount     int64
@@ -164,7 +167,7 @@ func (r *requestState) Close() error { return r.body.Close() }
 func (r *requestState) chargeDownload(byteCount int64) error {
 	unpaidBytes := byteCount - r.prepaidBytes
 	r.prepaidBytes = max(0, -unpaidBytes)
-	if unpaidBytes <= 0 || r.class.IsStream {
+	if unpaidBytes <= 0 || r.class.IsStream || r.isStreamed {
 		return nil
 	}
 	return r.reserveBytes(max(0, min(unpaidBytes, r.class.MemoryBytes/2-r.lease.GetUsage().Bytes)))
@@ -202,9 +205,17 @@ func (r *requestState) extendWriteDeadline() {
 // Flush implements http.Flusher, which gRPC requires.
 func (r *requestState) Flush() {
 	if r.deadlines.Flush() == nil && r.class.IsStream && !r.failed.Load() {
+		r.clearWriteDeadline()
+		r.recordUse()
+	}
+}
+
+// clearWriteDeadline precedes a wait for anything but the client. With HTTP/2, the deadline would reset the stream
+// even between two writes.
+func (r *requestState) clearWriteDeadline() {
+	if !r.writeDeadline.IsZero() && !r.failed.Load() {
 		r.writeDeadline = time.Time{}
 		_ = r.deadlines.SetWriteDeadline(r.writeDeadline)
-		r.recordUse()
 	}
 }
 

@@ -12,14 +12,43 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/proofrelay/proofrelay/internal/archive"
 	"github.com/proofrelay/proofrelay/internal/archive/layout"
 )
 
+// maxOpenDownloads bounds the descriptors that the downloads of a process keep while they wait for their clients. The
+// others open their file for each read, and so fail if it is sealed or deleted meanwhile.
+const maxOpenDownloads = 32
+
+var openDownloads = semaphore.NewWeighted(maxOpenDownloads)
+
+type readerAtCloser interface {
+	io.ReaderAt
+	io.Closer
+}
+
+// reopenedFile has a descriptor only during a read.
+type reopenedFile struct {
+	files *fileSet
+	name  string
+}
+
+func (f reopenedFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	file, err := f.files.open(f.name)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	return file.ReadAt(buffer, offset)
+}
+
+func (reopenedFile) Close() error { return nil }
+
 // currentFile is a file as the next Sync would leave it: prefix, which may be empty, replaces the start of file.
 type currentFile struct {
-	file   vfs.File
+	file   readerAtCloser
 	prefix []byte
 	size   int64
 }
@@ -55,14 +84,15 @@ func (s *Store) openCurrentFile(name string) (current *currentFile, err error) {
 		}
 		current.prefix = partial.table.Encode()
 	}
-	if current.file, err = s.files.open(name); err != nil {
+	file, err := s.files.open(name)
+	if err != nil {
 		return nil, err
 	}
-	info, err := current.file.Stat()
+	info, err := file.Stat()
 	if err != nil {
-		return nil, errors.Join(err, current.file.Close())
+		return nil, errors.Join(err, file.Close())
 	}
-	current.size = info.Size()
+	current.file, current.size = file, info.Size()
 	return current, nil
 }
 
@@ -101,6 +131,12 @@ func (s *Store) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	} else if err != nil {
 		http.Error(writer, "the file cannot be read", http.StatusServiceUnavailable)
 		return
+	}
+	if openDownloads.TryAcquire(1) {
+		defer openDownloads.Release(1)
+	} else if name != layout.ManifestName {
+		_ = current.file.Close() // It was only read.
+		current.file = reopenedFile{files: s.files, name: name}
 	}
 	defer current.file.Close()
 	contentType := "application/octet-stream"
