@@ -168,6 +168,20 @@ func (c *Controller) WrapHandler(class Class, next http.Handler) http.Handler {
 			c.writeRefusal(writer, request, NewRetryError(errConnectionShed, time.Second))
 			return
 		}
+		ctx, cancel := context.WithCancelCause(request.Context())
+		defer cancel(nil)
+		identity := caller.FromContext(ctx)
+		forwardedAddress, isForwarded := caller.FindForwardedAddress(request, c.limits.TrustedProxies)
+		if isForwarded {
+			// A proxy may carry each request on another connection, and a relayer's upload must match its offer.
+			identity = caller.Identity{Address: forwardedAddress}
+			ctx = caller.NewContext(ctx, identity)
+			// An HTTP/2 connection carries several clients at once.
+			if request.ProtoMajor == 1 {
+				c.connections.reassignConnection(getConnection(ctx), forwardedAddress)
+				c.delayForwardedRequest(ctx, forwardedAddress)
+			}
+		}
 		// An HTTP/1.1 connection has one request at a time, so MaxConnections already bounds those.
 		if c.queueLength.Add(1) > maxQueueLength && request.ProtoMajor > 1 {
 			c.queueLength.Add(-1)
@@ -178,15 +192,6 @@ func (c *Controller) WrapHandler(class Class, next http.Handler) http.Handler {
 			writer.Header().Set("Retry-After", "1")
 			c.writeRefusal(writer, request, connect.NewError(connect.CodeUnavailable, errQueueFull))
 			return
-		}
-		ctx, cancel := context.WithCancelCause(request.Context())
-		defer cancel(nil)
-		identity := caller.FromContext(ctx)
-		forwardedAddress, isForwarded := caller.FindForwardedAddress(request, c.limits.TrustedProxies)
-		if isForwarded {
-			// A proxy may carry each request on another connection, and a relayer's upload must match its offer.
-			identity = caller.Identity{Address: forwardedAddress}
-			ctx = caller.NewContext(ctx, identity)
 		}
 		state := newRequestState(writer, request, c, class)
 		state.isForwarded = isForwarded
@@ -237,18 +242,22 @@ func (c *Controller) writeRefusal(writer http.ResponseWriter, request *http.Requ
 }
 
 // DetachContext returns a child of lifetime for the request's hijacked connection. It has the client's identity and
-// quota, and retains none of the request's buffers.
+// quota, and retains none of the request's buffers. Such a connection carries only that client, even through a proxy.
 func DetachContext(ctx, lifetime context.Context) context.Context {
 	r := getRequestState(ctx)
 	recordRequest(r.connection.socket)
-	detached := &requestState{controller: r.controller, connection: r.connection, quota: r.quota, isForwarded: r.isForwarded}
+	detached := &requestState{controller: r.controller, connection: r.connection, quota: r.quota}
 	lifetime = context.WithValue(caller.NewContext(lifetime, caller.FromContext(ctx)), connectionContextKey{}, r.connection)
 	return context.WithValue(lifetime, requestStateKey{}, detached)
 }
 
-// AdmitMessage applies the request rate limits to one message on the request's hijacked connection.
+// AdmitMessage applies the request rate limits to one message, which is on a hijacked connection or part of a request.
 func AdmitMessage(ctx context.Context) error {
 	state := getRequestState(ctx)
+	// One read can yield a thousand messages, so pausing only the reads would not bound their rate.
+	if paced := findLayer[pacedConnection](state.connection.socket); paced != nil && state.lease == nil {
+		paced.waitForResume()
+	}
 	state.recordUse()
 	return state.checkRequestRate()
 }

@@ -21,7 +21,8 @@ import (
 const usefulConnectionBonus = time.Minute
 
 type connection struct {
-	socket  net.Conn
+	socket net.Conn
+	// group changes, under the table's mutex, only between the requests of an HTTP/1.1 connection.
 	group   *addressGroup
 	limiter *rate.Limiter
 	meter   requestMeter
@@ -85,20 +86,39 @@ func (c *Controller) RegisterConnection(ctx context.Context, socket net.Conn) co
 		c.refusals.WithLabelValues("connections").Inc()
 		table.evictConnection()
 	}
-	group := table.groups[address]
-	if group == nil {
-		group = &addressGroup{address: address}
-		table.groups[address] = group
-	}
-	added := &connection{socket: socket, group: group, limiter: newRateLimiter(c.limits.ConnectionRequestRate)}
+	added := &connection{socket: socket, limiter: newRateLimiter(c.limits.ConnectionRequestRate)}
 	added.isRefused.Store(findLayer[refusedConnection](socket) != nil)
 	added.meter.openTime = time.Now()
 	added.evictionDeadline.Store(time.Now().UnixNano())
 	table.connections[socket] = added
 	table.evictable[added] = struct{}{}
-	group.connectionCount++
+	table.joinGroup(added, address)
 	ctx = caller.NewContext(ctx, caller.Identity{Address: address, ConnectionID: lastConnectionID.Add(1)})
 	return context.WithValue(ctx, connectionContextKey{}, added)
+}
+
+func (t *connectionTable) joinGroup(member *connection, address netip.Addr) {
+	if member.group = t.groups[address]; member.group == nil {
+		member.group = &addressGroup{address: address}
+		t.groups[address] = member.group
+	}
+	member.group.connectionCount++
+}
+
+func (t *connectionTable) leaveGroup(member *connection) {
+	if member.group.connectionCount--; member.group.connectionCount == 0 {
+		delete(t.groups, member.group.address)
+	}
+}
+
+// reassignConnection charges a proxy's connection to the client address whose request it carries.
+func (t *connectionTable) reassignConnection(reassigned *connection, address netip.Addr) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.connections[reassigned.socket] == reassigned && reassigned.group.address != address {
+		t.leaveGroup(reassigned)
+		t.joinGroup(reassigned, address)
+	}
 }
 
 func (c *Controller) countFreeConnections() int {
@@ -131,9 +151,7 @@ func (t *connectionTable) evictConnection() {
 func (t *connectionTable) removeConnection(removed *connection) {
 	delete(t.connections, removed.socket)
 	delete(t.evictable, removed)
-	if removed.group.connectionCount--; removed.group.connectionCount == 0 {
-		delete(t.groups, removed.group.address)
-	}
+	t.leaveGroup(removed)
 }
 
 // handleStateChange implements http.Server.ConnState.

@@ -1,8 +1,10 @@
 package admission
 
 import (
+	"context"
 	"errors"
 	"net"
+	"net/netip"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -49,13 +51,17 @@ func (c *pacedConnection) Close() error {
 	return c.Conn.Close()
 }
 
-func (c *pacedConnection) Read(buffer []byte) (int, error) {
+func (c *pacedConnection) waitForResume() {
 	if resumeTime := c.resumeTime.Swap(nil); resumeTime != nil {
 		select {
 		case <-time.After(time.Until(*resumeTime)):
 		case <-c.closed:
 		}
 	}
+}
+
+func (c *pacedConnection) Read(buffer []byte) (int, error) {
+	c.waitForResume()
 	count, err := c.Conn.Read(buffer)
 	// net/http reads the first 14 bytes alone, to detect HTTP/2. If the deadline then passes, as when a paused process
 	// resumes, it would parse them as a whole line and answer a valid request with status 400.
@@ -96,19 +102,49 @@ func closeWithoutAlert(socket net.Conn) {
 	}
 }
 
-// chargeIntake exempts a proxy's connection, whose next request may be another client's.
+// reserveIntake charges one request to quota, and returns the delay that its address owes.
+func (c *Controller) reserveIntake(quota *addressQuota) time.Duration {
+	intakeRate := c.limits.AddressIntakeRate
+	if intakeRate == 0 {
+		return 0
+	}
+	if quota.intake.Tokens() <= float64(-maxIntakeDelaySeconds*intakeRate) {
+		return maxIntakeDelaySeconds * time.Second
+	}
+	if delay := quota.intake.Reserve().Delay(); delay > 0 || c.load.getShedCount(quota.address) < dominantSampleCount {
+		return delay
+	}
+	return retryDelay
+}
+
+// chargeIntake leaves a forwarded request to delayForwardedRequest.
 func (r *requestState) chargeIntake() {
-	intakeRate := r.controller.limits.AddressIntakeRate
-	if r.isForwarded || intakeRate == 0 {
+	if r.isForwarded {
 		return
 	}
-	if r.quota.intake.Tokens() <= float64(-maxIntakeDelaySeconds*intakeRate) {
-		r.controller.pauseIntake(r.connection, maxIntakeDelaySeconds*time.Second)
-	} else if delay := r.quota.intake.Reserve().Delay(); delay > 0 {
+	if delay := r.controller.reserveIntake(r.quota); delay > 0 {
 		r.controller.pauseIntake(r.connection, delay)
-	} else if r.controller.load.getShedCount(r.quota.address) >= dominantSampleCount {
-		r.controller.pauseIntake(r.connection, retryDelay)
 	}
+}
+
+// delayForwardedRequest delays the request of ctx itself, since the next one on a proxy's connection may be another client's.
+func (c *Controller) delayForwardedRequest(ctx context.Context, address netip.Addr) {
+	if delay := c.reserveIntake(c.getQuota(address)); delay > 0 {
+		c.refusals.WithLabelValues("intake_rate").Inc()
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+		case <-getConnection(ctx).getClosedSignal():
+		}
+	}
+}
+
+// getClosedSignal returns nil if the socket does not come from NewPacedListener.
+func (c *connection) getClosedSignal() <-chan struct{} {
+	if paced := findLayer[pacedConnection](c.socket); paced != nil {
+		return paced.closed
+	}
+	return nil
 }
 
 // pauseAfterRefusal enforces a refusal's retryDelay on a server whose Limits.AddressIntakeRate is 0.
