@@ -9,11 +9,12 @@ import (
 	"github.com/proofrelay/proofrelay/internal/apiserver"
 	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
 	"github.com/proofrelay/proofrelay/internal/apiserver/membudget"
+	"github.com/proofrelay/proofrelay/internal/gateway/walletsocket"
 )
 
 func TestFullBudgetsFitAGatewayOfFourCoresAndFourGigabytes(t *testing.T) {
 	classes := buildMemoryClasses(4)
-	mounted := []admission.Class{classes.wallet, classes.lookup, classes.lookup, operatorClass}
+	mounted := []admission.Class{classes.wallet, classes.lookup, classes.lookup, operatorClass, {MemoryBytes: walletsocket.AnswerBudgetBytes}}
 	for _, ledger := range []apiserver.Classes{classes.walletListener, classes.walletListener, classes.relayListener, classes.relayListener} {
 		mounted = append(mounted, ledger.Submit, ledger.Query, ledger.History, ledger.RelayQuery, ledger.RelayUpload)
 	}

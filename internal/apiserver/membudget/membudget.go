@@ -146,6 +146,11 @@ func (l *Lease) ReserveBytes(byteCount int64) bool {
 	return true
 }
 
+// ReleaseBytes returns byteCount of the lease's bytes to the budget, unless the lease was released or evicted.
+func (l *Lease) ReleaseBytes(byteCount int64) {
+	l.ReserveBytes(-byteCount)
+}
+
 // minPinnedDivisor selects the part of a budget that an address may pin, however much the others do.
 const minPinnedDivisor = 16
 

@@ -86,8 +86,8 @@ func NewLimiter(maxWeight int, connections Connections, registerer prometheus.Re
 // Request describes the watch that needs a Lease.
 type Request struct {
 	Weight int
-	// IsAdmitted is set for the only watch of a wallet that AdmitWallet has accepted. It may exceed the limit, by at
-	// most the number of connections.
+	// IsAdmitted is set for the only watch of a wallet that AdmitWallet has accepted. It may exceed the total, up to
+	// the number of connections, but not its client's half.
 	IsAdmitted bool
 	// Evict must end the watch. It is called on a goroutine of its own.
 	Evict func(cause error)
@@ -133,7 +133,8 @@ func (l *Limiter) AcquireLease(ctx context.Context, request Request) (*Lease, er
 		go victim.Evict(NewFullError())
 	}
 	// The evictions come first, because their client may have pinned every connection.
-	if (!isAvailable && !request.IsAdmitted) || !l.connections.PinConnection(ctx) {
+	isAvailable = isAvailable || (request.IsAdmitted && !l.holdsHalf(lease.address))
+	if !isAvailable || !l.connections.PinConnection(ctx) {
 		l.refusals.Inc()
 		return nil, NewFullError()
 	}
@@ -143,16 +144,19 @@ func (l *Limiter) AcquireLease(ctx context.Context, request Request) (*Lease, er
 	return lease, nil
 }
 
+func (l *Limiter) holdsHalf(address netip.Addr) bool {
+	return 2*l.clientWeights[address] >= l.maxWeight
+}
+
 // findCapacity reports whether address may add weight, and which lease must be evicted for it, if any.
 func (l *Limiter) findCapacity(address netip.Addr, weight int, hasConnection bool) (victim *Lease, isAvailable bool) {
-	clientWeight := l.clientWeights[address]
-	if 2*clientWeight >= l.maxWeight {
+	if l.holdsHalf(address) {
 		return nil, false
 	}
 	if hasConnection && l.totalWeight+weight <= l.maxWeight {
 		return nil, true
 	}
-	victimWeight := 2*clientWeight + protectedWeight
+	victimWeight := 2*l.clientWeights[address] + protectedWeight
 	sampleSize := 0
 	for candidate := range l.leases { // The iteration starts at a random entry.
 		if candidateWeight := l.clientWeights[candidate.address]; candidateWeight > victimWeight {

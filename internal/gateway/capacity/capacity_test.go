@@ -93,8 +93,22 @@ func TestNewcomersEvictClientsThatHoldTheWholeCapacity(t *testing.T) {
 	})
 }
 
+func TestOpenSocketsOfOneClientGetHalfOfTheWatches(t *testing.T) {
+	limiter := NewLimiter(100, &fakeConnections{maxPinCount: 1000}, nil)
+	var leaseCounts [3]int
+	for clientIndex := range leaseCounts {
+		ctx := caller.NewContext(context.Background(), caller.Identity{Address: getAddress(clientIndex)})
+		for range 200 {
+			if _, err := limiter.AcquireLease(ctx, Request{Weight: 1, IsAdmitted: true, Evict: func(error) {}}); err == nil {
+				leaseCounts[clientIndex]++
+			}
+		}
+	}
+	require.Equal(t, [3]int{50, 50, 50}, leaseCounts)
+}
+
 func TestNewcomerEvictsAClientThatHasPinnedEveryConnection(t *testing.T) {
-	limiter := NewLimiter(100, &fakeConnections{maxPinCount: 110}, nil)
+	limiter := NewLimiter(1000, &fakeConnections{maxPinCount: 110}, nil)
 	// AdmitWallet accepts all sockets of a client that opens them before its first watch.
 	ctx := caller.NewContext(context.Background(), caller.Identity{Address: getAddress(0)})
 	for range 110 {

@@ -153,8 +153,23 @@ func identifyTransaction(
 	}, nil
 }
 
-// Start sends the current state, or submits signed unless that is empty or executed.
+// readsHistory reports whether Start may have to search the whole index, or to load and hash stored events. Only a
+// transaction that can still execute, and has not, needs neither.
+func (w *Watch) readsHistory() bool {
+	return w.firstSignedHeight == 0 || w.reference.HasExpired(w.ledger.Follower.GetTip().Height) ||
+		w.ledger.Index.HasTransactionSince(w.reference.ID, w.firstSignedHeight)
+}
+
+// Start sends the current state, or submits signed unless that is empty or executed. It may first wait for its client's
+// turn to read history.
 func (w *Watch) Start(signed []byte) {
+	if w.readsHistory() {
+		if err := admission.BeginRead(w.ctx); err != nil {
+			w.Abort(err)
+			return
+		}
+		defer admission.EndRead(w.ctx)
+	}
 	w.applyStep(func() error {
 		w.gateway.watches.addWatch(w)
 		if w.isEvidenceDue = w.checkExplanation(); w.explanation != nil && !w.isEvidenceDue {

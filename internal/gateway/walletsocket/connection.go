@@ -63,7 +63,7 @@ func (c *connection) serveInput() {
 	c.cancelAllWatches()
 	body, needsFrame := wsclose.BuildFrameBody(wsclose.DescribeSizeLimit(err, maxMessageBytes))
 	if needsFrame {
-		c.outbox.sendFrame(ws.OpClose, nil, body)
+		c.outbox.sendFrame(ws.OpClose, body)
 	}
 	c.outbox.waitForQueue(0)
 	if _, hasClosed := errors.AsType[*wsclose.ClosedError](err); needsFrame && !hasClosed {
@@ -159,7 +159,7 @@ func (c *connection) answerControlFrame(header ws.Header, reader io.Reader) erro
 	}
 	if header.OpCode == ws.OpPing {
 		c.outbox.waitForQueue(maxUnwrittenBytes)
-		c.outbox.sendFrame(ws.OpPong, nil, payload)
+		c.outbox.sendFrame(ws.OpPong, payload)
 	}
 	return admission.AdmitMessage(c.ctx)
 }

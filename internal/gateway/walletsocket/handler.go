@@ -33,11 +33,14 @@ const (
 const (
 	// maxBackgroundRequests bounds the requests of all sockets that wait for a validator on goroutines of their own.
 	maxBackgroundRequests = 8192
-	// maxSocketRequests is one socket's share of them, and so bounds the responses for a client that stops reading.
+	// maxSocketRequests is one socket's share of them.
 	maxSocketRequests = 256
 	// messageBudgetBytes bounds the messages above maxUnchargedBytes that all sockets are reading.
 	messageBudgetBytes = 16 << 20
 )
+
+// AnswerBudgetBytes bounds the unwritten responses of all sockets, except those of watches.
+const AnswerBudgetBytes = 64 << 20
 
 // Options configures a Handler.
 type Options struct {
@@ -55,6 +58,7 @@ type Handler struct {
 	lifetime           context.Context
 	backgroundRequests *semaphore.Weighted
 	messageBudget      *membudget.Budget
+	answerBudget       *membudget.Budget
 	connections        connectionSet
 }
 
@@ -65,6 +69,7 @@ func NewHandler(lifetime context.Context, options Options) *Handler {
 		lifetime:           lifetime,
 		backgroundRequests: semaphore.NewWeighted(maxBackgroundRequests),
 		messageBudget:      options.Server.Admission.NewBudget(admission.Class{MemoryBytes: messageBudgetBytes}),
+		answerBudget:       options.Server.Admission.NewBudget(admission.Class{MemoryBytes: AnswerBudgetBytes}),
 		connections:        connectionSet{open: map[*connection]struct{}{}},
 	}
 	go h.connections.runSweeps(lifetime)
@@ -116,6 +121,7 @@ func (h *Handler) openSocket(writer http.ResponseWriter, request *http.Request, 
 		s.answerQuery(query)
 	}
 	s.outbox.writeQueued()
+	s.outbox.setBudget(h.answerBudget, caller.FromContext(ctx).Address)
 	c := &connection{socket: s}
 	switch {
 	// RFC 6455 forbids a client to send before it has that response.

@@ -56,7 +56,7 @@ func (s *connectionSet) runSweeps(ctx context.Context) {
 			case silence > idleTimeout:
 				c.outbox.closeConnection()
 			case silence%pingInterval == 0:
-				c.outbox.sendFrame(ws.OpPing, nil)
+				c.outbox.sendFrame(ws.OpPing)
 			}
 		}
 		clear(swept)

@@ -3,13 +3,16 @@ package walletsocket
 import (
 	"bytes"
 	"net"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/gobwas/ws"
 
+	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
 	"github.com/proofrelay/proofrelay/internal/apiserver/eventloop"
+	"github.com/proofrelay/proofrelay/internal/apiserver/membudget"
 	"github.com/proofrelay/proofrelay/internal/gateway/capacity"
 )
 
@@ -23,18 +26,25 @@ const (
 	// joins the frames of a client with many watches.
 	maxInlineWrites = 4
 	burstInterval   = time.Millisecond
+	// bufferGrowthFactor is the most that a bytes.Buffer allocates for each of its bytes.
+	bufferGrowthFactor = 2
 )
 
 var bufferPool = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // outbox is a socket's output. Sending never blocks: on a connection of an event loop the sender itself writes, and a
-// writer goroutine exists only while the client is slow, or in a burst. The outbox's memory is bounded by its users:
-// the reader calls waitForQueue before each request, and a watch keeps its lease until its last message is written.
+// writer goroutine exists only while the client is slow, or in a burst.
+//
+// The messages of a watch are charged to that watch, which keeps its lease until the last one is written. All other
+// frames that wait for the writer goroutine are charged to budget, and an eviction from that closes the connection.
 type outbox struct {
 	connection net.Conn
 	// polled is below connection, or nil if that is not in an event loop.
 	polled          eventloop.Conn
 	closeConnection func()
+	// budget is nil until setBudget.
+	budget  *membudget.Budget
+	address netip.Addr
 
 	mutex sync.Mutex
 	// written is signaled after each write.
@@ -44,10 +54,15 @@ type outbox struct {
 	leases []*capacity.Lease
 	// unwrittenBytes includes the write in progress.
 	unwrittenBytes int
-	burstStart     time.Time
-	burstLength    int
-	hasWriter      bool
-	// isClosed is set once a Close frame is queued. RFC 6455 allows no message after it.
+	// answerBytes is the part of unwrittenBytes that belongs to no watch.
+	answerBytes int
+	// memory is nil while answerBytes is at most maxUnchargedBytes. It holds chargedBytes.
+	memory       *membudget.Lease
+	chargedBytes int64
+	burstStart   time.Time
+	burstLength  int
+	hasWriter    bool
+	// isClosed is set once budget has refused a frame, or a Close frame is queued. RFC 6455 allows no message after it.
 	isClosed bool
 }
 
@@ -58,22 +73,39 @@ func newOutbox(connection net.Conn, closeConnection func()) *outbox {
 	return o
 }
 
+// setBudget must precede any concurrent use.
+func (o *outbox) setBudget(budget *membudget.Budget, address netip.Addr) {
+	o.budget, o.address = budget, address
+}
+
 // Write queues bytes that are not a frame.
 func (o *outbox) Write(data []byte) (int, error) {
-	o.appendOutput(func(queued *bytes.Buffer) { queued.Write(data) })
+	o.appendOutput(watchCharge{}, func(queued *bytes.Buffer) { queued.Write(data) })
 	return len(data), nil
 }
 
-// sendFrame sends the concatenation of parts as one frame, or drops it after a Close frame. It never blocks, and retains
-// no part. It releases lease, which may be nil, once the frame is written.
-func (o *outbox) sendFrame(opCode ws.OpCode, lease *capacity.Lease, parts ...[]byte) {
+// watchCharge names the watch that pays for a frame. Its zero value is for all other frames.
+type watchCharge struct {
+	lease *capacity.Lease
+	// isLast releases lease once the frame is written.
+	isLast bool
+}
+
+// sendFrame sends a frame that belongs to no watch.
+func (o *outbox) sendFrame(opCode ws.OpCode, parts ...[]byte) {
+	o.sendChargedFrame(opCode, watchCharge{}, parts...)
+}
+
+// sendChargedFrame sends the concatenation of parts as one frame, or drops it after a Close frame. It never blocks, and
+// retains no part.
+func (o *outbox) sendChargedFrame(opCode ws.OpCode, charge watchCharge, parts ...[]byte) {
 	header := ws.Header{Fin: true, OpCode: opCode}
 	for _, part := range parts {
 		header.Length += int64(len(part))
 	}
-	o.appendOutput(func(queued *bytes.Buffer) {
-		if lease != nil {
-			o.leases = append(o.leases, lease)
+	o.appendOutput(charge, func(queued *bytes.Buffer) {
+		if charge.isLast {
+			o.leases = append(o.leases, charge.lease)
 		}
 		if o.isClosed {
 			return
@@ -86,7 +118,7 @@ func (o *outbox) sendFrame(opCode ws.OpCode, lease *capacity.Lease, parts ...[]b
 	})
 }
 
-func (o *outbox) appendOutput(write func(queued *bytes.Buffer)) {
+func (o *outbox) appendOutput(charge watchCharge, write func(queued *bytes.Buffer)) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if o.queued == nil {
@@ -95,6 +127,10 @@ func (o *outbox) appendOutput(write func(queued *bytes.Buffer)) {
 	previousLength := o.queued.Len()
 	write(o.queued)
 	o.unwrittenBytes += o.queued.Len() - previousLength
+	if charge.lease == nil {
+		o.answerBytes += o.queued.Len() - previousLength
+	}
+	defer o.updateCharge() // A frame that the sender itself writes is never charged.
 	if o.hasWriter {
 		return
 	}
@@ -113,6 +149,30 @@ func (o *outbox) appendOutput(write func(queued *bytes.Buffer)) {
 	o.finishWrite(o.takeQueued())
 }
 
+// updateCharge needs the mutex, and must follow each change of answerBytes.
+func (o *outbox) updateCharge() {
+	if o.answerBytes <= maxUnchargedBytes || o.budget == nil {
+		if o.memory != nil {
+			o.memory.Release()
+			o.memory, o.chargedBytes = nil, 0
+		}
+		return
+	}
+	if o.memory == nil {
+		o.memory = o.budget.NewLease(o.address, 0, o.closeConnection)
+		o.memory.SetEvictable(true)
+	}
+	addedBytes := admission.RequestOverheadBytes + bufferGrowthFactor*int64(o.answerBytes) - o.chargedBytes
+	o.chargedBytes += addedBytes
+	if addedBytes < 0 {
+		o.memory.ReleaseBytes(-addedBytes)
+	} else if addedBytes > 0 && !o.memory.ReserveBytes(addedBytes) {
+		o.memory.Release()
+		o.isClosed = true
+		o.closeConnection()
+	}
+}
+
 func (o *outbox) recordBurstWrite() (burstLength int) {
 	if now := time.Now(); now.Sub(o.burstStart) > burstInterval {
 		o.burstStart = now
@@ -127,11 +187,13 @@ type pendingWrite struct {
 	buffer    *bytes.Buffer
 	leases    []*capacity.Lease
 	byteCount int
+	// answerBytes is the part of byteCount that belongs to no watch.
+	answerBytes int
 }
 
 // takeQueued needs the mutex, and no other pendingWrite may exist.
 func (o *outbox) takeQueued() pendingWrite {
-	taken := pendingWrite{buffer: o.queued, leases: o.leases, byteCount: o.unwrittenBytes}
+	taken := pendingWrite{buffer: o.queued, leases: o.leases, byteCount: o.unwrittenBytes, answerBytes: o.answerBytes}
 	o.queued = nil
 	o.leases = nil
 	return taken
@@ -144,6 +206,8 @@ func (o *outbox) finishWrite(finished pendingWrite) {
 		lease.Release()
 	}
 	o.unwrittenBytes -= finished.byteCount
+	o.answerBytes -= finished.answerBytes
+	o.updateCharge()
 	o.written.Signal()
 }
 

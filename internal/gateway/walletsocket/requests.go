@@ -36,7 +36,9 @@ func (s *socket) startRequest(request *proofrelayv1.WalletRequest) error {
 	case *proofrelayv1.WalletRequest_GetBalances:
 		return s.answerBalances(requestID, body.GetBalances)
 	case *proofrelayv1.WalletRequest_ListSetChanges:
-		answerRequest(s, requestID, body.ListSetChanges, s.listSetChanges)
+		// It needs no validator, and the reader must see its response before it takes the next request.
+		response, err := s.listSetChanges(body.ListSetChanges)
+		s.sendResult(requestID, response, err)
 	default:
 		return protocol.Rejectf(protocol.CodeInvalidField, "request", "", "expected get_tips, watch, cancel, submit, get_balances or list_set_changes")
 	}

@@ -17,7 +17,6 @@ import (
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/internal/apiserver/wsclose"
-	"github.com/proofrelay/proofrelay/internal/gateway/capacity"
 	"github.com/proofrelay/proofrelay/internal/gateway/service"
 	"github.com/proofrelay/proofrelay/internal/sdk/remote"
 	"github.com/proofrelay/proofrelay/lightclient"
@@ -119,11 +118,11 @@ func (s *socket) sendResult(requestID uint32, response *proofrelayv1.WalletRespo
 	if err != nil {
 		response = s.describeError(err)
 	}
-	s.sendResponse(requestID, response, nil, nil)
+	s.sendResponse(requestID, response, nil, watchCharge{})
 }
 
-// sendResponse encodes proof into the update of response, and releases lease once that is written. Both may be nil.
-func (s *socket) sendResponse(requestID uint32, response *proofrelayv1.WalletResponse, proof *lightclient.TransferProof, lease *capacity.Lease) {
+// sendResponse encodes proof into the update of response, unless proof is nil.
+func (s *socket) sendResponse(requestID uint32, response *proofrelayv1.WalletResponse, proof *lightclient.TransferProof, charge watchCharge) {
 	response.RequestId = requestID
 	if s.slots != nil {
 		s.sendMutex.Lock()
@@ -136,14 +135,14 @@ func (s *socket) sendResponse(requestID uint32, response *proofrelayv1.WalletRes
 	// Marshaling fails only for invalid UTF-8, which describeError and apiserver.ConvertRejection replace.
 	if s.usesJSON {
 		encoded, _ := protojson.Marshal(response)
-		s.outbox.sendFrame(ws.OpText, lease, encoded)
+		s.outbox.sendChargedFrame(ws.OpText, charge, encoded)
 		return
 	}
 	scratch := bufferPool.Get().(*bytes.Buffer)
 	defer recycleBuffer(scratch)
 	scratch.Grow(proto.Size(response))
 	encoded, _ := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(scratch.AvailableBuffer(), response)
-	s.outbox.sendFrame(ws.OpBinary, lease, encoded)
+	s.outbox.sendChargedFrame(ws.OpBinary, charge, encoded)
 }
 
 func (s *socket) describeError(err error) *proofrelayv1.WalletResponse {

@@ -27,7 +27,7 @@ type watchSink struct {
 func (w *watchSink) SendUpdate(update service.Update) {
 	response := describeUpdate(update)
 	response.HasMore = true
-	w.socket.sendResponse(w.requestID, response, update.ProofParts, nil)
+	w.socket.sendResponse(w.requestID, response, update.ProofParts, watchCharge{lease: w.lease})
 }
 
 func (w *watchSink) IsBacklogged() bool {
@@ -40,13 +40,14 @@ func (w *watchSink) Finish(update service.Update, err error) {
 	s.mutex.Lock()
 	delete(s.watches, w.requestID)
 	s.mutex.Unlock()
+	lastCharge := watchCharge{lease: w.lease, isLast: true}
 	switch {
 	case errors.Is(err, errWatchCanceled):
 		w.lease.Release()
 	case err != nil:
-		s.sendResponse(w.requestID, s.describeError(err), nil, w.lease)
+		s.sendResponse(w.requestID, s.describeError(err), nil, lastCharge)
 	default:
-		s.sendResponse(w.requestID, describeUpdate(update), update.ProofParts, w.lease)
+		s.sendResponse(w.requestID, describeUpdate(update), update.ProofParts, lastCharge)
 	}
 }
 
