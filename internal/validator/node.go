@@ -21,6 +21,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/validator/chain"
 	"github.com/proofrelay/proofrelay/internal/validator/config"
 	"github.com/proofrelay/proofrelay/internal/validator/consensus"
+	"github.com/proofrelay/proofrelay/internal/validator/diskreserve"
 	"github.com/proofrelay/proofrelay/internal/validator/ledgerclock"
 	"github.com/proofrelay/proofrelay/internal/validator/mempool"
 	"github.com/proofrelay/proofrelay/internal/validator/peer"
@@ -52,6 +53,7 @@ type node struct {
 	mesh       *peer.Mesh
 	monitor    *peersync.Monitor
 	tip        *chain.Tip
+	diskGuard  *diskreserve.Guard
 	bodies     *bodies.Cache
 	mempool    *mempool.Pool
 	relays     *relaypool.Pool

@@ -44,6 +44,7 @@ func (n *node) openStore() (err error) {
 		BlockInterval: n.genesis.Schedule.BlockInterval,
 		Retention:     n.config.GetRetention(),
 		RequiresCopy:  !n.config.AllowHistoryLoss,
+		ReserveBytes:  n.config.GetDiskReserveBytes(),
 		Identity:      n.genesis.HostIdentity(),
 		Logger:        n.logger,
 		Registerer:    n.registry,
@@ -70,7 +71,7 @@ func (n *node) openArchives() error {
 	options := catchup.Options{Genesis: n.genesis, Mesh: n.mesh, Store: n.store, Logger: n.logger}
 	n.services = append(n.services, n.store.ScrubArchive, func(ctx context.Context) error {
 		defer client.CloseIdleConnections()
-		return catchup.BackfillHistory(ctx, options, archives)
+		return n.diskGuard.RunAboveReserve(ctx, func(ctx context.Context) error { return catchup.BackfillHistory(ctx, options, archives) })
 	}, func(ctx context.Context) error { return archives.StoreSeals(ctx, options) })
 	if n.config.GetRetention() > 0 && !n.config.AllowHistoryLoss {
 		n.services = append(n.services, func(ctx context.Context) error {
@@ -137,6 +138,7 @@ func (n *node) openSigner() error {
 func (n *node) newDiskGuard() *diskreserve.Guard {
 	options := diskreserve.Options{
 		Mesh: n.mesh, ReadAvailableBytes: n.options.ReadAvailableBytes, GetReserveBytes: n.computeDiskReserve,
+		SetMergeFloor: n.store.SetReserveBytes,
 		GetValidators: func() protocol.ValidatorSet {
 			if latest := n.tip.Latest(); latest != nil {
 				return latest.State.Validators()

@@ -68,13 +68,13 @@ func (n *node) openLedger() error {
 	n.bodies = bodies.New(bodies.Options{
 		Verifier: verifier, Parameters: parameters, Store: n.store, Mesh: n.mesh, Registerer: n.registry,
 	})
-	diskGuard := n.newDiskGuard()
+	n.diskGuard = n.newDiskGuard()
 	n.mempool = mempool.New(mempool.Options{
 		Schedule: n.genesis.Schedule, Tip: n.tip, Mesh: n.mesh, Bodies: n.bodies, Verifier: verifier,
 		CounterpartySchedule: protocol.Schedule{
 			GenesisTime: n.genesis.Schedule.GenesisTime, BlockInterval: n.genesis.Counterparty.BlockInterval.Duration,
 		},
-		WriteDiskProbe: n.store.WriteProbe, SendPadding: n.mesh.SendPadding, DiskGuard: diskGuard,
+		WriteDiskProbe: n.store.WriteProbe, SendPadding: n.mesh.SendPadding, DiskGuard: n.diskGuard,
 		MaxRate: n.config.MaxTransactionsPerSecond, Now: n.clock.Now, Logger: n.logger, Registerer: n.registry,
 	})
 	n.relays = relaypool.New(relaypool.Options{
@@ -87,7 +87,7 @@ func (n *node) openLedger() error {
 		Mesh:      n.mesh, IsExpectedProposer: n.chain.IsExpectedProposer, Now: n.clock.Now,
 		Retention: n.config.GetRetention(), Logger: n.logger, Registerer: n.registry,
 	})
-	n.services = append(n.services, diskGuard.Run, n.mempool.Run, n.relays.Run, n.replica.Run)
+	n.services = append(n.services, n.diskGuard.Run, n.mempool.Run, n.relays.Run, n.replica.Run)
 	return nil
 }
 

@@ -66,7 +66,7 @@ func (d *Disk) openDatabase(tuners []func(*pebble.Options)) (err error) {
 		return err
 	}
 	options := &pebble.Options{
-		FS:                          markerOrderingFS{d.fs},
+		FS:                          lockHookFS{FS: markerOrderingFS{d.fs}, onLock: d.removeTemporaryFiles},
 		WALDir:                      pebble.MakeStoreRelativePath(d.fs, logDirectory),
 		FormatMajorVersion:          pebble.FormatWALSyncChunks,
 		CacheSize:                   blockCacheBytes,

@@ -40,6 +40,7 @@ type Disk struct {
 	directory string
 	logger    *slog.Logger
 	database  *pebble.DB
+	space     spaceAccount
 
 	failOnce sync.Once
 	failure  error // written before failed is closed
@@ -50,6 +51,7 @@ type Disk struct {
 // default options, which suit a small database.
 func Open(filesystem vfs.FS, directory string, logger *slog.Logger, tuners ...func(*pebble.Options)) (*Disk, error) {
 	d := &Disk{directory: directory, logger: logger, failed: make(chan struct{})}
+	d.space.warning.Interval = spaceWarningInterval
 	d.fs = failStopFS{FS: filesystem, disk: d}
 	if err := d.openDatabase(tuners); err != nil {
 		return nil, fmt.Errorf("open database in %s: %w", directory, err)

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"errors"
+	"io"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -60,3 +61,22 @@ func (f listFailureFS) List(directory string) ([]string, error) {
 }
 
 func (f listFailureFS) Unwrap() vfs.FS { return f.FS }
+
+// lockHookFS calls onLock once Pebble holds the lock that excludes other processes, and before it writes anything.
+type lockHookFS struct {
+	vfs.FS
+	onLock func() error
+}
+
+func (f lockHookFS) Lock(name string) (io.Closer, error) {
+	lock, err := f.FS.Lock(name)
+	if err != nil {
+		return nil, err
+	}
+	if err := f.onLock(); err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return lock, nil
+}
+
+func (f lockHookFS) Unwrap() vfs.FS { return f.FS }

@@ -45,6 +45,8 @@ type Options struct {
 	// ReadAvailableBytes returns the free space of the data directory's file system.
 	ReadAvailableBytes func() (uint64, error)
 	GetReserveBytes    func() uint64
+	// SetMergeFloor, unless nil, receives the free space that a deferrable write must leave, so that it causes no refusal.
+	SetMergeFloor func(byteCount uint64)
 	// GetValidators returns the current validator set, or nil before the validator has a state.
 	GetValidators func() protocol.ValidatorSet
 	Logger        *slog.Logger
@@ -98,6 +100,39 @@ func (g *Guard) Run(ctx context.Context) error {
 	}
 }
 
+// RunAboveReserve runs a task that fills the disk and can wait. While the validator is below its own reserve, it cancels the
+// task, which must keep its progress, and afterwards it starts it again.
+func (g *Guard) RunAboveReserve(ctx context.Context, runTask func(context.Context) error) error {
+	for g.waitForLocalState(ctx, false) == nil {
+		taskCtx, cancel := context.WithCancel(ctx)
+		go func() {
+			_ = g.waitForLocalState(taskCtx, true) // An error means that the task has ended.
+			cancel()
+		}()
+		err := runTask(taskCtx)
+		isPaused := taskCtx.Err() != nil && ctx.Err() == nil
+		cancel()
+		if !isPaused {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+func (g *Guard) waitForLocalState(ctx context.Context, expectedIsBelow bool) error {
+	for {
+		g.mutex.Lock()
+		isBelow := g.isBelowReserve[g.options.Mesh.LocalID()]
+		g.mutex.Unlock()
+		if isBelow == expectedIsBelow {
+			return nil
+		}
+		if err := poll.Sleep(ctx, poll.GetTimeToNextTick(sampleInterval)); err != nil {
+			return err
+		}
+	}
+}
+
 func (g *Guard) receiveReport(from peer.ID, payload []byte) {
 	reader := protocol.NewReader(payload)
 	if isBelow := reader.ReadBool("is_below_reserve"); reader.Finish() == nil {
@@ -110,6 +145,9 @@ func (g *Guard) receiveReport(from peer.ID, payload []byte) {
 func (g *Guard) updateDecision(now time.Time) {
 	reserveBytes := g.options.GetReserveBytes()
 	g.reserveGauge.Set(float64(reserveBytes))
+	if g.options.SetMergeFloor != nil {
+		g.options.SetMergeFloor(reserveBytes + reserveBytes/resumeMarginDivisor)
+	}
 	availableBytes, err := g.options.ReadAvailableBytes()
 	validators := g.options.GetValidators()
 	localID := g.options.Mesh.LocalID()

@@ -1,9 +1,11 @@
 package diskreserve
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -57,4 +59,33 @@ func TestGuardFollowsTheLocalDiskAndAThirdOfThePower(t *testing.T) {
 		require.Equal(t, step.refusesSubmissions, guard.RefusesSubmissions(), step.name)
 		require.Equal(t, step.refusesBundles, guard.RefusesBundles(), step.name)
 	}
+}
+
+func TestTaskPausesWhileTheLocalDiskIsBelowTheReserve(t *testing.T) {
+	mesh := peertest.StartMeshes(t, 1)[0]
+	guard := NewGuard(Options{Mesh: mesh})
+	synctest.Test(t, func(t *testing.T) {
+		setIsBelow := func(isBelow bool) {
+			guard.receiveReport(mesh.LocalID(), protocol.AppendBool(nil, isBelow))
+			time.Sleep(2 * sampleInterval)
+			synctest.Wait()
+		}
+		starts, result := make(chan context.Context, 3), make(chan error)
+		ctx, cancel := context.WithCancel(t.Context())
+		go func() {
+			result <- guard.RunAboveReserve(ctx, func(ctx context.Context) error {
+				starts <- ctx
+				<-ctx.Done()
+				return ctx.Err()
+			})
+		}()
+		first := <-starts
+		setIsBelow(true)
+		require.Error(t, first.Err())
+		require.Empty(t, starts)
+		setIsBelow(false)
+		require.NoError(t, (<-starts).Err())
+		cancel()
+		require.ErrorIs(t, <-result, context.Canceled)
+	})
 }

@@ -62,6 +62,8 @@ type Options struct {
 	Retention time.Duration
 	// RequiresCopy limits the retention to the heights below that of ConfirmCopy.
 	RequiresCopy bool
+	// ReserveBytes is the initial value of SetReserveBytes.
+	ReserveBytes uint64
 	// Identity names the ledger in the archive.
 	Identity protocol.LedgerIdentity
 	// Logger and Registerer may be nil.
@@ -127,6 +129,7 @@ func Open(options Options) (*Store, error) {
 	if err != nil {
 		return nil, s.AddRecoveryStep(err)
 	}
+	s.SetReserveBytes(options.ReserveBytes)
 	if err = s.checkFormatVersion(hasDataFiles); err == nil {
 		err = s.recoverComponents(options, max(schedule.CountBlocks(unfinalizedBodyLifetime), 2))
 	}
@@ -168,6 +171,9 @@ func (s *Store) recoverComponents(options Options, bodyGraceBlocks uint64) error
 
 // GetPaymentLog returns the payment log, which is empty until its Restore.
 func (s *Store) GetPaymentLog() *payments.Log { return s.payments }
+
+// SetReserveBytes sets the free space that the merges of both indexes leave.
+func (s *Store) SetReserveBytes(reserveBytes uint64) { s.disk.SetReserveBytes(reserveBytes) }
 
 // Failed returns a channel that the first I/O error closes. The node must then stop.
 func (s *Store) Failed() <-chan struct{} { return s.disk.Failed() }

@@ -14,6 +14,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -46,6 +47,8 @@ func (e Entry) EventIndex() int { return int(e.position & (1<<24 - 1)) }
 // another calls the other methods.
 type Index struct {
 	disk *disk.Disk
+	// mergeDelay is a random number below mergeWidth. See isDue.
+	mergeDelay uint64
 
 	mutex         sync.RWMutex
 	runs          []run     // ascending, with disjoint height ranges
@@ -72,7 +75,7 @@ func Open(d *disk.Disk, lastHeight uint64) (*Index, error) {
 	slices.SortFunc(found, func(a, b run) int {
 		return cmp.Or(cmp.Compare(a.firstHeight, b.firstHeight), cmp.Compare(b.lastHeight, a.lastHeight))
 	})
-	index := &Index{disk: d}
+	index := &Index{disk: d, mergeDelay: rand.Uint64N(mergeWidth)}
 	var nextHeight uint64
 	for _, r := range found {
 		if r.lastHeight >= nextHeight && r.lastHeight <= lastHeight {
@@ -108,7 +111,7 @@ func (x *Index) Flush() error {
 		cursors[index] = &cursor{entries: entries}
 	}
 	flushed := run{firstHeight: x.recentHeights.First, lastHeight: x.recentHeights.Last}
-	if err := writeRun(x.disk, flushed, cursors, nil); err != nil {
+	if err := x.disk.WritePageFile(flushed.formatFileName(), newRunWriter(cursors, nil)); err != nil {
 		return err
 	}
 	x.mutex.Lock()
@@ -122,7 +125,7 @@ func (x *Index) Flush() error {
 func (x *Index) AddRun(heights eventlog.HeightRange, entries []Entry) error {
 	sortEntries(entries)
 	added := run{firstHeight: heights.First, lastHeight: heights.Last}
-	if err := writeRun(x.disk, added, cursorHeap{{entries: entries}}, nil); err != nil {
+	if err := x.disk.WritePageFile(added.formatFileName(), newRunWriter(cursorHeap{{entries: entries}}, nil)); err != nil {
 		return err
 	}
 	x.mutex.Lock()

@@ -10,12 +10,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/internal/fileio/disk"
+	"github.com/proofrelay/proofrelay/internal/fileio/disk/disktest"
 )
 
 // buildIndex flushes one run per height, and returns the entries that each key must find.
 func buildIndex(t *testing.T, runCount uint64, generateKey func(*rand.Rand) uint64) (*Index, map[uint64][]Entry) {
 	t.Helper()
-	d, err := disk.Open(vfs.NewMem(), "data", slog.New(slog.DiscardHandler))
+	return buildIndexIn(t, vfs.NewMem(), runCount, generateKey)
+}
+
+func buildIndexIn(t *testing.T, filesystem vfs.FS, runCount uint64, generateKey func(*rand.Rand) uint64) (*Index, map[uint64][]Entry) {
+	t.Helper()
+	d, err := disk.Open(filesystem, "data", slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, d.Close()) })
 	index, err := Open(d, 0)
@@ -82,4 +88,33 @@ func TestOpenRemovesTheInputsOfAnInterruptedMerge(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []string{merged.formatFileName()}, names)
 	verifyIndex(t, index, expected)
+}
+
+func TestMergeWaitsForRoomOnTheDisk(t *testing.T) {
+	filesystem := disktest.NewLimitedFS()
+	index, expected := buildIndexIn(t, filesystem, mergeWidth, (*rand.Rand).Uint64)
+	filesystem.SetAvailableBytes(int64(len(expected)) * entrySize / 2)
+	require.NoError(t, index.Merge(math.MaxUint64, nil))
+	require.Len(t, index.runs, mergeWidth)
+
+	filesystem.SetAvailableBytes(int64(len(expected)) * entrySize * 2)
+	require.NoError(t, index.Merge(math.MaxUint64, nil))
+	require.Len(t, index.runs, 1)
+	verifyIndex(t, index, expected)
+}
+
+func TestMergeDelaySpreadsTheLargeMergesOfValidators(t *testing.T) {
+	const groupSpan = mergeWidth * mergeWidth
+	for _, mergeDelay := range []uint64{0, 5} {
+		index, _ := buildIndex(t, groupSpan-1, (*rand.Rand).Uint64)
+		index.mergeDelay = mergeDelay
+		height := uint64(groupSpan - 1)
+		for index.runs[0].level < 2 {
+			height++
+			index.Add(height, nil)
+			require.NoError(t, index.Flush())
+			require.NoError(t, index.Merge(math.MaxUint64, nil))
+		}
+		require.Equal(t, groupSpan+mergeDelay, height)
+	}
 }

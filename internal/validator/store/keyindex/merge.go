@@ -10,14 +10,18 @@ import (
 
 // Merge combines groups of mergeWidth adjacent runs of one level, as long as a group spans at most
 // maxSpan heights. That limit bounds the expired entries that Prune has to leave. Closing cancel
-// abandons the current merge.
+// abandons the current merge. A group for which the disk has no room is left to a later call.
 func (x *Index) Merge(maxSpan uint64, cancel <-chan struct{}) error {
-	for {
-		start, inputs := x.selectMergeInputs(maxSpan)
+	for firstIndex := 0; ; {
+		start, inputs := x.selectMergeInputs(firstIndex, maxSpan)
 		if inputs == nil {
 			return nil
 		}
 		merged, err := mergeRuns(x.disk, inputs, cancel)
+		if errors.Is(err, disk.ErrNoSpace) {
+			firstIndex = start + len(inputs)
+			continue
+		}
 		if errors.Is(err, errCanceled) {
 			return nil
 		}
@@ -35,16 +39,23 @@ func (x *Index) Merge(maxSpan uint64, cancel <-chan struct{}) error {
 	}
 }
 
-func (x *Index) selectMergeInputs(maxSpan uint64) (int, []run) {
+func (x *Index) selectMergeInputs(firstIndex int, maxSpan uint64) (int, []run) {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
-	for start := 0; start+mergeWidth <= len(x.runs); start++ {
+	for start := firstIndex; start+mergeWidth <= len(x.runs); start++ {
 		inputs := x.runs[start : start+mergeWidth]
-		if areMergeable(inputs) && inputs[0].level < maxLevel && inputs[mergeWidth-1].lastHeight-inputs[0].firstHeight < maxSpan {
+		if areMergeable(inputs) && inputs[0].level < maxLevel && inputs[mergeWidth-1].lastHeight-inputs[0].firstHeight < maxSpan && x.isDue(inputs) {
 			return start, slices.Clone(inputs)
 		}
 	}
 	return 0, nil
+}
+
+// isDue delays a merge above level 0 by a random part of its last input's span. All validators have the same runs, and
+// would otherwise write the same large file at once. It requires x.mutex.
+func (x *Index) isDue(inputs []run) bool {
+	last := inputs[len(inputs)-1]
+	return last.level == 0 || x.runs[len(x.runs)-1].lastHeight-last.lastHeight >= (last.lastHeight-last.firstHeight+1)*x.mergeDelay/mergeWidth
 }
 
 // areMergeable reports whether runs have one level and no gap, which the merged run would claim to cover.

@@ -149,11 +149,11 @@ func (h *cursorHeap) appendEntries(buffer []byte) ([]byte, error) {
 	return buffer, nil
 }
 
-// writeRun writes the entries of cursors in key order.
-func writeRun(d *disk.Disk, r run, cursors cursorHeap, cancel <-chan struct{}) error {
+// newRunWriter returns a function that writes the entries of cursors in key order.
+func newRunWriter(cursors cursorHeap, cancel <-chan struct{}) func(io.Writer) error {
 	cursors = slices.DeleteFunc(cursors, func(c *cursor) bool { return len(c.entries) == 0 })
 	heap.Init(&cursors)
-	return d.WritePageFile(r.formatFileName(), func(output io.Writer) error {
+	return func(output io.Writer) error {
 		buffer := make([]byte, 0, mergeEntryCount*entrySize)
 		for len(cursors) > 0 {
 			select {
@@ -170,17 +170,19 @@ func writeRun(d *disk.Disk, r run, cursors cursorHeap, cancel <-chan struct{}) e
 			}
 		}
 		return nil
-	})
+	}
 }
 
 func mergeRuns(d *disk.Disk, inputs []run, cancel <-chan struct{}) (run, error) {
 	var cursors []*cursor
+	var payloadBytes uint64
 	for _, input := range inputs {
 		file, err := d.OpenPageFile(input.formatFileName())
 		if err != nil {
 			return run{}, err
 		}
 		defer func() { _ = file.Close() }()
+		payloadBytes += uint64(file.Size())
 		inputCursor := &cursor{file: file}
 		if err := inputCursor.loadEntries(); err != nil {
 			return run{}, err
@@ -188,5 +190,5 @@ func mergeRuns(d *disk.Disk, inputs []run, cancel <-chan struct{}) (run, error) 
 		cursors = append(cursors, inputCursor)
 	}
 	merged := run{firstHeight: inputs[0].firstHeight, lastHeight: inputs[len(inputs)-1].lastHeight, level: inputs[0].level + 1}
-	return merged, writeRun(d, merged, cursors, cancel)
+	return merged, d.WriteDeferrableFile(merged.formatFileName(), payloadBytes, newRunWriter(cursors, cancel))
 }

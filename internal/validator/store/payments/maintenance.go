@@ -136,7 +136,7 @@ func (m maintainer) buildRun(segments segmentRange, readChunk func(segment uint6
 	}
 	sorted := new(entrySorter).sortEntries(entries, 0)
 	m.filter.addEntries(sorted)
-	return m.writeRun(segments, func(write func([]entry) error) error { return write(sorted) })
+	return m.writeRun(segments, false, func(write func([]entry) error) error { return write(sorted) })
 }
 
 // buildRuns indexes any number of segments from their files.
@@ -148,12 +148,15 @@ func (m maintainer) buildRuns(segments segmentRange) (built []*run, err error) {
 			break
 		}
 		if built = append(built, next); len(built)-mergedCount == m.maxBuiltRuns {
-			if next, err = m.writeMergedRun(built[mergedCount:]); err != nil {
+			if next, err = m.writeMergedRun(built[mergedCount:]); err == nil {
+				err = m.removeRuns(built[mergedCount:], next)
+				built = append(built[:mergedCount], next)
+			} else if errors.Is(err, disk.ErrNoSpace) {
+				err = nil
+			} else {
 				break
 			}
-			err = m.removeRuns(built[mergedCount:], next)
-			built = append(built[:mergedCount], next)
-			mergedCount++
+			mergedCount = len(built)
 		}
 		err = errors.Join(err, m.flushSegments())
 	}
@@ -264,24 +267,35 @@ func (m maintainer) growFilter() error {
 	return nil
 }
 
-// mergeRuns merges the oldest run that violates runSizeRatio with all newer ones.
+// mergeRuns merges the oldest run that violates runSizeRatio with all newer ones. If the disk has no room for that, it takes
+// the next such run.
 func (m maintainer) mergeRuns() error {
-	indexedCount := m.countIndexedSegments()
-	start := slices.IndexFunc(m.runs, func(r *run) bool { return r.countSegments() < runSizeRatio*(indexedCount-r.end) })
-	if start < 0 {
-		return nil
+	for start := 0; start < len(m.runs); start++ { // flushSegments appends runs meanwhile.
+		if !m.violatesRatio(m.runs[start]) {
+			continue
+		}
+		inputs := slices.Clone(m.runs[start:])
+		merged, err := m.writeMergedRun(inputs)
+		if err == nil {
+			return m.replaceRuns(start, start+len(inputs), merged)
+		}
+		if !errors.Is(err, disk.ErrNoSpace) {
+			return err
+		}
 	}
-	inputs := slices.Clone(m.runs[start:])
-	merged, err := m.writeMergedRun(inputs)
-	if err != nil {
-		return err
-	}
-	return m.replaceRuns(start, start+len(inputs), merged)
+	return nil
+}
+
+// violatesRatio counts r as up to a sixteenth smaller than it is, by the random salt. All validators have the same
+// records, and would otherwise write the same large file at once.
+func (m maintainer) violatesRatio(r *run) bool {
+	discount := r.countSegments() * uint64(m.salt.key[0]) / (16 << 8)
+	return r.countSegments()-discount < runSizeRatio*(m.countIndexedSegments()-r.end)
 }
 
 func (m maintainer) writeMergedRun(inputs []*run) (*run, error) {
 	segments := segmentRange{inputs[0].first, inputs[len(inputs)-1].end}
-	return m.writeRun(segments, func(write func([]entry) error) error {
+	return m.writeRun(segments, true, func(write func([]entry) error) error {
 		return m.mergeEntries(inputs, segments.countSegments()*m.segmentSize, write)
 	})
 }

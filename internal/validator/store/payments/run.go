@@ -49,10 +49,11 @@ func (r *run) newCorruptionError(problem string) error {
 }
 
 // writeRun stores the sorted entries of segments, which produceEntries passes to its argument in any number of calls.
-func (l *Log) writeRun(segments segmentRange, produceEntries func(write func([]entry) error) error) (*run, error) {
+// With isDeferrable, it may return disk.ErrNoSpace.
+func (l *Log) writeRun(segments segmentRange, isDeferrable bool, produceEntries func(write func([]entry) error) error) (*run, error) {
 	r := &run{segmentRange: segments, stored: segments, segmentSize: l.segmentSize}
 	r.pagePrefixes = make([]uint32, 0, r.countStoredEntries()/entriesPerPage+1)
-	err := l.disk.WritePageFile(segments.formatRunName(), func(output io.Writer) error {
+	writePayload := func(output io.Writer) error {
 		page := make([]byte, 0, disk.PagePayloadSize)
 		err := produceEntries(func(entries []entry) error {
 			for _, e := range entries {
@@ -74,7 +75,13 @@ func (l *Log) writeRun(segments segmentRange, produceEntries func(write func([]e
 		}
 		_, writeErr := output.Write(trailer)
 		return errors.Join(err, writeErr)
-	})
+	}
+	var err error
+	if isDeferrable {
+		err = l.disk.WriteDeferrableFile(segments.formatRunName(), r.countStoredEntries()*entrySize, writePayload)
+	} else {
+		err = l.disk.WritePageFile(segments.formatRunName(), writePayload)
+	}
 	if err == nil {
 		r.file, err = l.disk.OpenPageFile(segments.formatRunName())
 	}
