@@ -75,6 +75,8 @@ type engine struct {
 	timeouts  cmtconsensus.TimeoutTicker
 	network   *network
 	log       *deferredLog
+	// signedHeights has the undecided heights in which the signer had voted before the start. It never changes afterwards.
+	signedHeights map[int64]*signedHeight
 
 	isReplaying atomic.Bool
 }
@@ -171,12 +173,10 @@ func (e *engine) runStateMachine(ctx context.Context) (err error) {
 	if err := e.subscribeToEvents(events, &group); err != nil {
 		return err
 	}
-	if err := e.resendRecentVotes(); err != nil {
+	if err := e.loadSignedHeights(); err != nil {
 		return err
 	}
-	height := e.machine.Height
-	lockedParts, err := e.restoreLockedBlock()
-	if err != nil {
+	if err := e.resumeSignedHeight(); err != nil {
 		return err
 	}
 	e.isReplaying.Store(true)
@@ -190,10 +190,8 @@ func (e *engine) runStateMachine(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	if lockedParts != nil {
-		// It is not in group, because it blocks on the full queue of a stopped state machine.
-		go e.supplyLockedBlock(ctx, height, lockedParts)
-	}
+	// It is not in group, because it blocks on the full queue of a stopped state machine.
+	go e.supplyLockedBlocks(ctx)
 	group.Go(func() {
 		e.machine.Wait()
 		e.stop(errors.New("consensus state machine failed; the log has the cause"))
@@ -223,21 +221,6 @@ func (e *engine) runStateMachine(ctx context.Context) (err error) {
 	defer e.chain.network.Store(nil)
 	e.network.maintainConnections(ctx)
 	return errors.Join(context.Cause(ctx), e.network.stop())
-}
-
-// resendRecentVotes queues the signer's recent votes of the undecided height. The log may lack them after a crash or
-// damage, peers may never have received them, and the signer refuses to sign those steps again. The newest come
-// first, because CometBFT accepts votes of only two future rounds from one sender.
-func (e *engine) resendRecentVotes() error {
-	for _, vote := range e.options.Signer.ListRecentVotes() {
-		if vote.Height != e.machine.GetLastHeight()+1 {
-			continue
-		}
-		if err := e.queueLocalVote(vote); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func (e *engine) queueLocalVote(signed *cmtproto.Vote) error {

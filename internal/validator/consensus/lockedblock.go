@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -12,7 +11,6 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/proofrelay/proofrelay/internal/fileio/durablefile"
-	"github.com/proofrelay/proofrelay/internal/poll"
 )
 
 const (
@@ -106,35 +104,4 @@ func (s *lockedBlockStore) loadBlock(lock *cmtproto.Vote) (*types.Block, *types.
 func isLockedOn(lock *cmtproto.Vote, header types.PartSetHeader) bool {
 	locked := lock.GetBlockID().PartSetHeader
 	return lock != nil && header.Equals(types.PartSetHeader{Total: locked.Total, Hash: locked.Hash})
-}
-
-// restoreLockedBlock makes the state machine, which must not have started, propose the block of the signer's lock until
-// a quorum prevotes another. It returns nil if the undecided height has no such block.
-func (e *engine) restoreLockedBlock() (*types.PartSet, error) {
-	lock := e.options.Signer.LatestLock()
-	if lock.GetHeight() != e.machine.Height {
-		return nil, nil
-	}
-	block, parts, err := e.chain.lockedBlocks.loadBlock(lock)
-	if err != nil {
-		return nil, addLockedBlockRepair(fmt.Errorf("read locked block: %w", err), e.chain.lockedBlocks.directory)
-	}
-	e.machine.ValidBlock = block
-	e.machine.ValidBlockParts = parts
-	return parts, nil
-}
-
-// supplyLockedBlock gives parts to the state machine whenever it waits for them, until it leaves height or ctx ends.
-func (e *engine) supplyLockedBlock(ctx context.Context, height int64, parts *types.PartSet) {
-	for poll.Sleep(ctx, poll.GetTimeToNextTick(livenessCheckInterval)) == nil {
-		round := e.machine.GetRoundState()
-		if round.Height != height {
-			return
-		}
-		for index := range parts.Total() {
-			if ctx.Err() == nil && round.ProposalBlockParts.HasHeader(parts.Header()) && !hasPart(round, index) {
-				_ = e.machine.AddProposalBlockPart(height, round.Round, parts.GetPart(int(index)), "") // It never fails.
-			}
-		}
-	}
 }

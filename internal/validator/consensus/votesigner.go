@@ -56,7 +56,7 @@ func (s voteSigner) signDurableVote(chainID string, vote *cmtproto.Vote) error {
 		lock := s.LatestLock()
 		blockWrite.Go(func() error { return s.saveBlock(parts, lock) })
 	}
-	isLock := vote.Type == cmtproto.PrecommitType && len(vote.BlockID.Hash) > 0
+	isLock := isBlockPrecommit(vote)
 	err := s.signWithLog(s.requiresLogFirst(signer.GetVotePosition(vote), isLock), func() error {
 		if isLock {
 			if err := blockWrite.Wait(); err != nil {
