@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"net/netip"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -22,7 +23,7 @@ const (
 	idleTimeout    = 2 * time.Minute
 )
 
-// ServeMetrics serves /metrics, /healthz, /readyz and /debug/pprof on listener until ctx ends.
+// ServeMetrics serves /metrics, /healthz, /readyz and, to loopback clients, /debug/pprof on listener until ctx ends.
 // checkReady returns nil when the process can do its job, and otherwise the reason that it cannot.
 func ServeMetrics(
 	ctx context.Context, listener net.Listener, gatherer prometheus.Gatherer, checkReady func() error,
@@ -31,9 +32,9 @@ func ServeMetrics(
 	mux.Handle("GET /metrics", promhttp.HandlerFor(gatherer, promhttp.HandlerOpts{}))
 	mux.Handle("GET /healthz", newCheckHandler(func() error { return nil }))
 	mux.Handle("GET /readyz", newCheckHandler(checkReady))
-	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
-	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	mux.Handle("GET /debug/pprof/", restrictToLoopback(pprof.Index))
+	mux.Handle("GET /debug/pprof/profile", restrictToLoopback(pprof.Profile))
+	mux.Handle("GET /debug/pprof/trace", restrictToLoopback(pprof.Trace))
 	return ServeHTTP(ctx, listener, &http.Server{Handler: mux, IdleTimeout: idleTimeout}, maxConnections)
 }
 
@@ -47,6 +48,17 @@ func ServeHTTP(ctx context.Context, listener net.Listener, server *http.Server, 
 		return err
 	}
 	return nil
+}
+
+// restrictToLoopback refuses other hosts, because the metrics listener must often be bound to all interfaces.
+func restrictToLoopback(handler http.HandlerFunc) http.HandlerFunc {
+	return func(response http.ResponseWriter, request *http.Request) {
+		if client, err := netip.ParseAddrPort(request.RemoteAddr); err != nil || !client.Addr().IsLoopback() {
+			http.Error(response, "profiles and traces are served only to loopback addresses", http.StatusForbidden)
+			return
+		}
+		handler(response, request)
+	}
 }
 
 func newCheckHandler(check func() error) http.HandlerFunc {
