@@ -1,11 +1,9 @@
-//go:build knownbugs
+//go:build knownbugs && linux
 
 package validator_test
 
 import (
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 
@@ -16,29 +14,10 @@ import (
 	"github.com/proofrelay/proofrelay/internal/validator/signer"
 )
 
-// No peer has received the vote that the copy lacks. See journal/bugs/restored-copy-signs-twice.md.
+// A rollback of the volume keeps the file's birth time, as a write in place does. See journal/bugs/restored-copy-signs-twice.md.
 func TestKnownBugRestoredCopyResumesAfterAnUnseenVote(t *testing.T) {
-	options := defaultCluster
-	options.spareCount = 1
-	c := createCluster(t, options)
-	node := c.nodes[0]
-	c.isolateVotes(node, c.nodes[4])
-	statePath := filepath.Join(node.config.DataDirectory, "signing-state")
-	startNodes(node)
-	node.waitForTipEvaluations()
-	backup, err := os.ReadFile(statePath)
-	require.NoError(t, err)
-	startNodes(c.nodes[1:3]...)
-	node.waitForVote(1)
-	stopNodes(node)
-
-	node.wipeData()
-	require.NoError(t, os.Mkdir(node.config.DataDirectory, 0o755))
-	require.NoError(t, os.WriteFile(statePath, backup, 0o600))
-	startNodes(node)
-	hasResumed := func() bool { return node.log.containsText(string(signer.DecisionResumed)) }
-	require.Eventually(t, func() bool { return hasResumed() || node.log.containsText(string(signer.DecisionUnusable)) }, waitTimeout, pollInterval)
-	require.False(t, hasResumed(), "BUG: a restored copy resumed signing at a height at which its key had already voted")
+	require.False(t, resumesFromBackup(t, func(*testNode) {}),
+		"BUG: a rolled-back signing state resumed signing at a height at which its key had already voted")
 }
 
 // TestSecondProcessWithOneKeyStopsBeforeItSigns is the control. See journal/bugs/undetectable-second-signer.md.

@@ -8,8 +8,8 @@
 //
 //  1. Once the ledger has passed the fence, the key may sign, whatever its state says.
 //  2. Until then the key waits, as long as the ledger can advance without it.
-//  3. If the ledger cannot, the key resumes from its signing state, unless that is missing or older than a vote that a
-//     peer holds. A state that has signed nothing also needs the peers' records to show that it is the key's first.
+//  3. If the ledger cannot, the key resumes from its signing state, unless that is missing, older than a vote that a
+//     peer holds, or a copy that was taken without a clean stop (binding.go). A state that has signed nothing also needs the peers' records to show that it is the key's first.
 //  4. Otherwise only the operator's override for that height permits signing.
 //
 // Invariants:

@@ -40,7 +40,8 @@ func Initialize(dataDirectory string) (err error) {
 	if file.latest.isUnusedKey || file.latest.position != (Position{}) {
 		return fmt.Errorf("%s: %w", path, ErrAlreadyInitialized)
 	}
-	return file.writeRecord(record{isUnusedKey: true})
+	file.isCopy = false
+	return errors.Join(file.writeRecord(record{isUnusedKey: true}), file.releaseBinding())
 }
 
 // LockDirectory excludes Initialize from dataDirectory until the result is closed. A running validator holds the lock,

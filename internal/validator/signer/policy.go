@@ -31,7 +31,7 @@ type SigningDecision string
 // The decisions of a SigningPolicy.
 const (
 	DecisionFenced      SigningDecision = "waiting for the ledger to pass the fence height"
-	DecisionUnusable    SigningDecision = "the ledger needs this validator, but its signing state is missing or older than a vote that peers hold"
+	DecisionUnusable    SigningDecision = "the ledger needs this validator, but its signing state is missing or older than a vote that peers hold, or is a copy of a file in use"
 	DecisionFencePassed SigningDecision = "the ledger has passed the fence height"
 	DecisionResumed     SigningDecision = "resuming from the local signing state"
 	DecisionOverridden  SigningDecision = "resuming on the operator's override"
@@ -90,7 +90,7 @@ func (p *SigningPolicy) selectDecision(observation Observation) SigningDecision 
 	// to refuse it, because the key has had more occasions to sign and other peers may have lost their records. At the
 	// first height a quorum decides instead, since one Byzantine peer could otherwise prevent the ledger's start.
 	isFirstState := observation.IsFirstState && (observation.IsFirstHeight || !p.hasOtherState)
-	isUsable := !p.signer.IsMissing() && (local != Position{} || isFirstState) && !p.latestVote.IsAfter(local)
+	isUsable := !p.signer.IsMissing() && !p.signer.file.isCopy && (local != Position{} || isFirstState) && !p.latestVote.IsAfter(local)
 	switch {
 	case observation.Height >= p.fenceHeight:
 		return DecisionFencePassed

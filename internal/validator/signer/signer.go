@@ -67,6 +67,11 @@ type Signer struct {
 // which the consensus engine would only log.
 func Open(path string, privateKey ed25519.PrivateKey, onFailure func(error)) (*Signer, error) {
 	file, err := openStateFile(path)
+	if err == nil && !file.isCopy {
+		if err = file.bindFile(); err != nil {
+			err = errors.Join(err, file.handle.Close())
+		}
+	}
 	if err != nil {
 		return nil, fmt.Errorf("open signing state %s: %w", path, err)
 	}
@@ -84,8 +89,8 @@ func (s *Signer) IsAtGenesis() bool { return s.isAtGenesis.Load() }
 
 func (s *Signer) updateIsAtGenesis() { s.isAtGenesis.Store(!s.IsMissing() && s.Position().Height <= 1) }
 
-// Close closes the state file.
-func (s *Signer) Close() error { return s.file.handle.Close() }
+// Close closes the state file, which may then be moved.
+func (s *Signer) Close() error { return errors.Join(s.file.releaseBinding(), s.file.handle.Close()) }
 
 // Position returns the latest position that is signed or excluded from signing.
 func (s *Signer) Position() Position { return s.file.latest.position }
@@ -164,12 +169,17 @@ func (s *Signer) recordMessage(position Position, message interface{ Marshal() (
 	}
 }
 
-// excludeThrough durably forbids signing at or before position.
+// excludeThrough durably forbids signing at or before position. The state counts as current from then on.
 func (s *Signer) excludeThrough(position Position) error {
-	if !position.IsAfter(s.Position()) {
-		return nil
+	if position.IsAfter(s.Position()) {
+		if err := s.writeRecord(record{position: position}); err != nil {
+			return err
+		}
 	}
-	return s.writeRecord(record{position: position})
+	if s.file.isCopy {
+		return s.file.bindFile()
+	}
+	return nil
 }
 
 func (s *Signer) writeRecord(next record) error {

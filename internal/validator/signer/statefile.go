@@ -80,17 +80,20 @@ type stateFile struct {
 	id        protocol.Hash
 	latest    record
 	nextIndex int
+	// isCopy is set while the file has the binding of another.
+	isCopy bool
 }
 
 func openStateFile(path string) (*stateFile, error) {
-	if err := rewriteFile(path); err != nil && !errors.Is(err, os.ErrNotExist) {
+	isCopy, err := rewriteFile(path)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
 	handle, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	file := &stateFile{handle: handle}
+	file := &stateFile{handle: handle, isCopy: isCopy}
 	if err = file.loadLatestRecord(); err == nil && file.id == (protocol.Hash{}) {
 		_, _ = rand.Read(file.id[:]) // It never fails.
 		// The file gets its final size at once. Slot 0, which wins a tie of positions, stays free for Initialize.
@@ -105,19 +108,22 @@ func openStateFile(path string) (*stateFile, error) {
 
 // rewriteFile replaces the file at path with a durable copy. After a failed fsync a slot may be only in the page cache,
 // and a later fsync skips it. A write in place would expose the latest record to a power loss.
-func rewriteFile(path string) error {
-	path, err := filepath.EvalSymlinks(path)
-	if err != nil {
-		return err
+// Only a foreign binding is kept, so a crash cannot make a current file look like a copy.
+func rewriteFile(path string) (isCopy bool, err error) {
+	if path, err = filepath.EvalSymlinks(path); err != nil {
+		return false, err
 	}
 	contents, err := os.ReadFile(path)
 	if err != nil {
-		return err
+		return false, err
 	}
 	if err := durablefile.RemoveTemporaryFiles(path); err != nil {
-		return err
+		return false, err
 	}
-	return durablefile.Replace(path, contents, 0o600)
+	if isCopy = hasForeignBinding(contents, path); !isCopy {
+		clear(contents[min(bindingOffset, len(contents)):])
+	}
+	return isCopy, durablefile.Replace(path, contents, 0o600)
 }
 
 func (f *stateFile) loadLatestRecord() error {
