@@ -87,8 +87,27 @@ func (d *Disk) openDatabase(tuners []func(*pebble.Options)) (err error) {
 	return err
 }
 
-// Close closes the database and returns Err.
-func (d *Disk) Close() error { return d.RecordFailure(d.database.Close()) }
+// Close ends the running reads with ErrClosed, waits for them, closes the database and returns Err. A request's read can
+// outlast its server, and Pebble panics or reports an error if it is closed under one.
+func (d *Disk) Close() error {
+	d.isClosing.Store(true)
+	d.closeMutex.Lock()
+	defer d.closeMutex.Unlock()
+	return d.RecordFailure(d.database.Close())
+}
+
+// beginRead never waits for Close, because the visitor of a scan may read too. After a result of nil, the caller must
+// call d.closeMutex.RUnlock.
+func (d *Disk) beginRead() error {
+	if !d.closeMutex.TryRLock() {
+		return ErrClosed
+	}
+	if d.isClosing.Load() {
+		d.closeMutex.RUnlock()
+		return ErrClosed
+	}
+	return nil
+}
 
 // Batch is a set of database changes that Commit applies atomically. Its methods cannot fail,
 // because Pebble returns errors only for indexed batches.
@@ -130,6 +149,10 @@ func (d *Disk) applyBatch(batch Batch, options *pebble.WriteOptions) error {
 
 // Get returns a copy of the value under key, or ErrNotFound.
 func (d *Disk) Get(key []byte) ([]byte, error) {
+	if err := d.beginRead(); err != nil {
+		return nil, err
+	}
+	defer d.closeMutex.RUnlock()
 	value, closer, err := d.database.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, ErrNotFound
@@ -169,6 +192,9 @@ func (d *Disk) scanRange(
 ) error {
 	return d.useIterator(start, end, func(iterator *pebble.Iterator) error {
 		for valid := seek(iterator); valid; valid = advance(iterator) {
+			if d.isClosing.Load() {
+				return ErrClosed
+			}
 			value, err := iterator.ValueAndErr()
 			if err != nil {
 				return d.RecordFailure(err)
@@ -196,6 +222,10 @@ func (d *Disk) GetKeyRange(table Table) (first, last uint64, err error) {
 }
 
 func (d *Disk) useIterator(start, end []byte, use func(*pebble.Iterator) error) error {
+	if err := d.beginRead(); err != nil {
+		return err
+	}
+	defer d.closeMutex.RUnlock()
 	iterator, err := d.database.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
 	if err != nil {
 		return d.RecordFailure(err)

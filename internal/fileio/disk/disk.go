@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -25,6 +26,8 @@ var (
 	ErrNotFound = errors.New("not found")
 	// ErrCorrupt reports stored data that fails its checksum or cannot be decoded.
 	ErrCorrupt = errors.New("corrupt data")
+	// ErrClosed ends a read of the database that runs during or after Close.
+	ErrClosed = errors.New("the database is closed")
 )
 
 const (
@@ -41,6 +44,10 @@ type Disk struct {
 	logger    *slog.Logger
 	database  *pebble.DB
 	space     spaceAccount
+
+	// closeMutex is held for reading during each read of database.
+	closeMutex sync.RWMutex
+	isClosing  atomic.Bool
 
 	failOnce sync.Once
 	failure  error // written before failed is closed
