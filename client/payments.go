@@ -61,8 +61,9 @@ func (l *Ledger) Pay(ctx context.Context, signer crypto.Signer, request Transfer
 }
 
 // CancelPayment uses request.ID for a transaction that pays nobody, unless a payment uses it first. It returns the
-// status of whichever did: StateCancelled, or else the current state of the payment. Its errors are those of Pay,
-// except ErrPaymentConflict.
+// status of whichever did: StateCancelled, or else the current state of the payment. If request.ID is not in its normalized
+// spelling, it cancels that spelling too, for a second fee. Its errors are those of Pay, but it has ErrPaymentConflict only in the
+// cases that PaymentRequest.ExactID describes.
 func (l *Ledger) CancelPayment(ctx context.Context, signer crypto.Signer, request CancelRequest) (*Status, error) {
 	return payloop.CancelPayment(ctx, &l.submitter, signer, request)
 }
@@ -85,6 +86,10 @@ func (l *Ledger) MatchPayment(status *Status, request TransferRequest) bool {
 //	type PaymentLoop struct {
 //		// OnSigned is that of PayAllOptions.
 //		OnSigned func(ctx context.Context, indexes []int, transactions []protocol.SignedTransaction) error
+//		// OnPrepared is OnSigned for the claims and cancels that a request needs if its ID has several payment IDs.
+//		OnPrepared func(ctx context.Context, indexes []int, transactions []protocol.SignedTransaction) error
+//		// Resolver is set by this module's own programs. Others leave it nil.
+//		Resolver *Resolver
 //		// contains filtered or unexported fields
 //	}
 //
@@ -96,8 +101,8 @@ func (l *Ledger) MatchPayment(status *Status, request TransferRequest) bool {
 //	// RunTrackedRound is RunRound for payments.
 //	func (loop *PaymentLoop) RunTrackedRound(ctx context.Context, payments []TrackedPayment, until State) ([]PaymentResult, error)
 //
-//	// SubmitTracked signs and submits those of payments that are due, and waits for no block. It looks nothing up, so the caller
-//	// should know that most IDs are unused. RunTrackedRound repeats whatever fails.
+//	// SubmitTracked signs and submits those of payments that are due, and waits for no block. It looks up only texts with several
+//	// slots, so the caller should know that most IDs are unused. RunTrackedRound repeats whatever fails.
 //	func (loop *PaymentLoop) SubmitTracked(ctx context.Context, payments []TrackedPayment) error
 type PaymentLoop = payloop.PaymentLoop
 

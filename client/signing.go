@@ -53,9 +53,13 @@ const (
 //
 //	type PaymentRequest struct {
 //		// ID, if set, is the caller's own name for the payment, such as the number of a withdrawal. The ledger executes at
-//		// most one transaction per sender and ID, ever. It is compared exactly, and only its hash is public. It needs protocol
-//		// version 4.
+//		// most one transaction per sender and ID, ever. Only its hash is public. It needs protocol version 4.
 //		ID string
+//		// ExactID makes Pay ignore the normalized spelling of ID, under which payout and the custody service pay: lowercase, and a
+//		// number without leading zeros. Without it, Pay reports their payment of ID. If it cannot tell whether a payment of the
+//		// normalized spelling was made for this ID or for another, it fails with ErrPaymentConflict. So does an ID that they have
+//		// reserved for the other ledger. Set ExactID if "Ab" and "ab" are different payments, and neither program uses the key.
+//		ExactID bool
 //		// Receiver is an address in text form, of the ledger that credits the payment.
 //		Receiver string
 //		// Denom is the token's name on the paying ledger.
@@ -269,6 +273,8 @@ func (l *Ledger) ComputeTimeoutHeight(ctx context.Context, timeout time.Duration
 //	type CancelRequest struct {
 //		// ID is the PaymentRequest.ID to cancel.
 //		ID string
+//		// ExactID is that of PaymentRequest.
+//		ExactID bool
 //		// FeeDenom may be any denom of the ledger.
 //		FeeDenom string
 //		// Fee is paid only if the cancel uses the ID. Zero selects the result of GetPaymentFee, times that of

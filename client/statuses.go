@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 
+	"github.com/proofrelay/proofrelay/internal/sdk/payloop"
 	"github.com/proofrelay/proofrelay/internal/sdk/txquery"
 	"github.com/proofrelay/proofrelay/internal/sdk/txstatus"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -195,9 +196,13 @@ func (l *Ledger) ListDeclinedPredecessors(ctx context.Context, transfer *Status)
 	return txquery.ListDeclinedPredecessors(ctx, l.inner, transfer)
 }
 
-// FindPayment is FindPayments for one identifier, as in PaymentRequest.ID.
+// FindPayment returns the proven status of the payment that sender has made for identifier, as in PaymentRequest.ID, or of its
+// cancel. It also finds the payment of payout or the custody service, which sign another spelling. If there is none, the status is
+// in StateUnknown. A transaction that is already signed may still pay then, so only CancelPayment rules out a payment.
+//
+// The errors are those of FindPayments, and ErrPaymentConflict in the cases that PaymentRequest.ExactID describes.
 func (l *Ledger) FindPayment(ctx context.Context, sender protocol.Address, identifier string) (*Status, error) {
-	return txquery.FindPayment(ctx, l.inner, sender, identifier)
+	return payloop.FindPayment(ctx, l.inner, sender, identifier)
 }
 
 // FindPayments returns, for each of any number of ids, the proven status of the one transaction of sender that used

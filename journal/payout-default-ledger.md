@@ -1,5 +1,7 @@
 # The ledger of a payout run without `--ledger`
 
+The home ledger of [one-text-one-payment.md](one-text-one-payment.md) has replaced this rule.
+
 **Problem.** Two runs that both omit `--ledger` must not pay from different ledgers. The first rule was that such a run pays from the second ledger only if the key has no funds on
 the first. Balances change, so that rule had a gap in each direction. A payment was pending on the second ledger, the key got its first funds on the first, and another run paid there.
 Or a payment was pending on the first ledger, that account was emptied, a run paid from the second, and new funds let the pending payment execute. An expected failure showed the first
@@ -18,7 +20,7 @@ Only the last one was built. The others were rejected by reasoning.
 | Only a key that pays from the second ledger records that | Chosen. A run on the first ledger gets one more lookup and a balance query. |
 
 The record is a cancellation of a reserved payment ID, because a payment ID is the one thing that a sender can write once and anybody can look up.
-`internal/payoutfile/default_ledger.go` has the two conditions and the argument. Like every lookup, it relies on a quorum reporting the current tip.
+the former default_ledger.go has the two conditions and the argument. Like every lookup, it relies on a quorum reporting the current tip.
 
 The first run of a key on the second ledger takes one more block and one more fee, also if a later check refuses its file. Each new store reads the first ledger's blocks of 150 s once.
 A key that has made this choice needs `--ledger` to pay from the first ledger later.
@@ -27,7 +29,7 @@ A key that has made this choice needs `--ledger` to pay from the first ledger la
 
 ## Why runs with `--ledger` stay open
 
-`TestKnownBugPayoutWithLedgerFlagPaysOnBothLedgers` shows that they can pay one ID twice if they share no state directory.
+The expected failure that became `TestPayoutExcludesAPendingRowOfTheOtherLedger` shows that they can pay one ID twice if they share no state directory.
 
 - A run with the flag pays while the other ledger is unreachable, as it did in release 0.3.0. Two such runs, each of which reaches only its own ledger, share nothing that could
   tell them apart from a single run. Both pay, or neither may.

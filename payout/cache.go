@@ -17,11 +17,13 @@ import (
 const (
 	// entriesTable is keyed by normalized ID. A final entry in it spares a lookup, and no other entry decides anything.
 	entriesTable store.Table[*Entry] = "payout/v2/entries"
-	// ownerTable and acceptanceTable have only singleKey.
+	// ownerTable, acceptanceTable and homeTable have only singleKey.
 	ownerTable store.Table[owner] = "payout/v2/owner"
 	// acceptanceTable is set once both ledgers of an upgraded network accept payment IDs. Later calls then do not need the other ledger.
 	acceptanceTable store.Table[bool] = "payout/v2/accepts_payment_ids"
-	singleKey       string            = "value"
+	// homeTable is set once the paying ledger is known to be the sender's home ledger.
+	homeTable store.Table[bool] = "payout/v2/is_home"
+	singleKey string            = "value"
 )
 
 type owner struct {
@@ -74,6 +76,7 @@ func (p *Payer) loadStoredEntries(withdrawals []Withdrawal) ([]*Entry, error) {
 		records, recordsErr := migrate.LoadRecords(tx, slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return stored[key] != nil }))
 		for index, key := range keys {
 			if entries[index] = stored[key]; entries[index] != nil {
+				entries[index].reopenUnconfirmed()
 				continue
 			}
 			if record := withdrawals[index].selectRecord(records[key]); record != nil {
@@ -115,6 +118,7 @@ func (p *Payer) loadEntries(withdrawals []Withdrawal) ([]*Entry, error) {
 			entry.applyPayment(stored.Withdrawal, stored.State, stored.TransactionID)
 			entry.isChanged = false
 		default:
+			entry.unconfirmedEnd = stored.unconfirmedEnd
 			// The contents may differ. The ledger decides which transaction uses the ID.
 			entry.State, entry.TransactionID, entry.ValidUntilHeight = stored.State, stored.TransactionID, stored.ValidUntilHeight
 		}
@@ -144,10 +148,19 @@ func (p *Payer) storeChanges(entries []*Entry) error {
 			changed[entry.key] = entry
 		}
 	}
-	if len(changed) == 0 {
+	isHome := p.loop.Resolver.IsHome()
+	if len(changed) == 0 && isHome == p.isHomeStored {
 		return nil
 	}
-	err := p.options.Store.Update(func(tx store.Transaction) error { return entriesTable.PutAll(tx, changed) })
+	err := p.options.Store.Update(func(tx store.Transaction) error {
+		if isHome && !p.isHomeStored {
+			if err := homeTable.Put(tx, singleKey, true); err != nil {
+				return err
+			}
+		}
+		return entriesTable.PutAll(tx, changed)
+	})
+	p.isHomeStored = p.isHomeStored || (isHome && err == nil)
 	for _, entry := range changed {
 		entry.isChanged = err != nil
 	}

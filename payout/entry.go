@@ -9,6 +9,7 @@ import (
 
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/migrate"
+	"github.com/proofrelay/proofrelay/internal/sdk/paytext"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -61,6 +62,9 @@ type Entry struct {
 	TransactionID protocol.Hash `json:"transaction_id,omitzero"`
 	// ValidUntilHeight is, in StateSigned, the last height that can execute that transaction. It is 0 if an earlier release signed it.
 	ValidUntilHeight uint64 `json:"valid_until_height,omitempty"`
+	// IsClosed is set in StateRefunded and StateCancelled. Release 0.4.0 stored those states without it, and without proof that no other
+	// spelling or release has paid the ID.
+	IsClosed bool `json:"is_closed,omitempty"`
 	// Failure is why the call stopped working on the entry. It is not stored, and is no outcome: the withdrawal may
 	// have been paid, or may still be.
 	Failure error `json:"-"`
@@ -72,6 +76,18 @@ type Entry struct {
 	isChanged bool
 	// isDeclined is set in StateSaved if the transfer can no longer be credited.
 	isDeclined bool
+	// unconfirmedEnd is the entry of release 0.4.0 that reopenUnconfirmed has replaced, or nil.
+	unconfirmedEnd *Entry
+	// claims has the payment IDs that the latest lookup found still to be reserved. needsHome is its paytext.Verdict.NeedsHome.
+	claims    []paytext.Slot
+	needsHome bool
+}
+
+// reopenUnconfirmed makes a stored refund or cancellation without IsClosed subject to a lookup.
+func (e *Entry) reopenUnconfirmed() {
+	if (e.State == StateRefunded || e.State == StateCancelled) && !e.IsClosed {
+		e.unconfirmedEnd, e.State = new(*e), StateSigned
+	}
 }
 
 // progress is what a Payer remembers about an unpaid withdrawal between rounds.
@@ -80,6 +96,8 @@ type progress struct {
 	searched Withdrawal
 	// admitted equals the withdrawal once it has passed every check, and for as long as the payment loop has it.
 	admitted Withdrawal
+	// isClosing means that the ID is cancelled or refunded, and that the loop only has to cancel its other payment IDs.
+	isClosing bool
 }
 
 func (e *Entry) isAdmitted() bool { return e.admitted == e.Withdrawal }
@@ -99,7 +117,7 @@ func selectOpenEntries(entries []*Entry) []*Entry {
 }
 
 func selectUnpaidEntries(entries []*Entry) []*Entry {
-	return selectEntries(entries, StateUnsigned, StateSigned)
+	return slices.DeleteFunc(selectEntries(entries, StateUnsigned, StateSigned), func(entry *Entry) bool { return entry.isClosing })
 }
 
 // partitionAdmitted separates the entries that the payment loop has from the others.
@@ -133,6 +151,7 @@ func (e *Entry) applyPayment(payment Withdrawal, state State, transactionID prot
 	}
 	e.isChanged = e.isChanged || e.State != state || e.TransactionID != transactionID
 	e.State, e.TransactionID, e.ValidUntilHeight = state, transactionID, 0
+	e.IsClosed, e.isClosing = state == StateRefunded || state == StateCancelled, false
 }
 
 // applyStatus takes the status of a payment ID of e on ledger. Only a proven transaction changes e.
@@ -147,18 +166,23 @@ func (e *Entry) applyStatus(ledger *client.Ledger, status *client.Status) {
 		e.Failure = fmt.Errorf("%w; %w", protocol.Rejectf(protocol.CodeDuplicate, "id", e.ID,
 			"was used by transaction %s on channel %d", status.ID, status.ChannelID), ErrReusedID)
 		return
-	case status.Kind == protocol.OperationTransfer:
-		ledger = ledger.Counterparty()
 	}
-	payment := Withdrawal{
-		Receiver: protocol.FormatAddress(ledger.ID(), status.Packet.Receiver),
-		Coin:     protocol.Coin{Denom: status.Packet.Denom, Amount: status.Packet.Amount},
-		Memo:     status.Packet.Memo,
-	}
-	e.applyPayment(payment, State(migrate.ConvertState(status.State)), status.ID)
+	e.applyPayment(describePayment(ledger, status), State(migrate.ConvertState(status.State)), status.ID)
 	e.isDeclined = status.Declined || status.Refundable
 	if e.Failure == nil && e.State == StateSaved && errors.Is(status.Cause, client.ErrHistoryPruned) {
 		e.Failure = status.Cause
+	}
+}
+
+// describePayment returns what an included send or transfer of ledger pays.
+func describePayment(ledger *client.Ledger, status *client.Status) Withdrawal {
+	if status.Kind == protocol.OperationTransfer {
+		ledger = ledger.Counterparty()
+	}
+	return Withdrawal{
+		Receiver: protocol.FormatAddress(ledger.ID(), status.Packet.Receiver),
+		Coin:     protocol.Coin{Denom: status.Packet.Denom, Amount: status.Packet.Amount},
+		Memo:     status.Packet.Memo,
 	}
 }
 

@@ -24,7 +24,7 @@ func (p *Payer) markForeseeableDeclines(ctx context.Context, entries []*Entry, l
 	transfers := make(map[string][]*Entry)
 	hasCandidate := false
 	for _, entry := range selectOpenEntries(entries) {
-		if !p.isSend(entry.Withdrawal) {
+		if !p.isSend(entry.Withdrawal) && !entry.isClosing {
 			hasCandidate = hasCandidate || !isInFlight(entry)
 			transfers[entry.Denom] = append(transfers[entry.Denom], entry)
 		}

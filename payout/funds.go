@@ -4,22 +4,22 @@ import (
 	"context"
 	"slices"
 
+	"github.com/proofrelay/proofrelay/internal/sdk/chain"
+	"github.com/proofrelay/proofrelay/internal/sdk/paytext"
+	"github.com/proofrelay/proofrelay/internal/sdk/txbuild"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // estimateFee returns the fee with which a withdrawal of denom would be signed now.
 func (p *Payer) estimateFee(ctx context.Context, denom string) (protocol.Amount, error) {
-	lowestFee, err := p.options.Ledger.GetPaymentFee(ctx, denom)
-	if err != nil {
-		return lowestFee, err
-	}
-	return p.options.Ledger.EstimateFee(ctx, lowestFee, p.options.MaxFeeMultiple)
+	return txbuild.GetDefaultPaymentFee(ctx, chain.Unwrap(p.options.Ledger), denom, p.options.MaxFeeMultiple)
 }
 
-// computeCosts returns the amount of each of entries with its fee.
+// computeCosts returns the amount of each of entries with its fees on the paying ledger. The first that needs a home ledger pays for that.
 func (p *Payer) computeCosts(ctx context.Context, entries []*Entry) ([]protocol.Amount, error) {
 	fees := make(map[string]protocol.Amount)
 	costs := make([]protocol.Amount, len(entries))
+	isHomePaid := p.loop.Resolver.IsProposed()
 	for index, entry := range entries {
 		fee, isKnown := fees[entry.Denom]
 		if !isKnown {
@@ -29,8 +29,13 @@ func (p *Payer) computeCosts(ctx context.Context, entries []*Entry) ([]protocol.
 			}
 			fees[entry.Denom] = fee
 		}
+		feeCount := 1 + entry.countClaims(p.options.Ledger.ID())
+		if entry.needsHome && !isHomePaid {
+			feeCount, isHomePaid = feeCount+1, true
+		}
+		fee, isFeeInRange := fee.Mul(feeCount)
 		var ok bool
-		if costs[index], ok = entry.Amount.Add(fee); !ok {
+		if costs[index], ok = entry.Amount.Add(fee); !ok || !isFeeInRange {
 			costs[index] = entry.Amount // The ledger rejects that transaction.
 		}
 	}
@@ -60,7 +65,42 @@ func (p *Payer) checkFunds(ctx context.Context, unpaid []*Entry) error {
 				"is the total of the unpaid rows with their fees, but the sender has %s %s", balance, denom)
 		}
 	}
-	return nil
+	return p.checkHomeFunds(ctx, unpaid)
+}
+
+func (e *Entry) countClaims(ledgerID string) (count uint64) {
+	for _, claim := range e.claims {
+		if claim.LedgerID == ledgerID {
+			count++
+		}
+	}
+	return count
+}
+
+// checkHomeFunds compares the sender's balances on the other ledger with the fees of the claims that unpaid need there.
+func (p *Payer) checkHomeFunds(ctx context.Context, unpaid []*Entry) error {
+	home := p.options.Ledger.Counterparty()
+	var claimCount uint64
+	for _, entry := range unpaid {
+		claimCount += entry.countClaims(home.ID())
+	}
+	if claimCount == 0 {
+		return nil
+	}
+	balances, err := home.GetBalances(ctx, p.publicKey.Address())
+	if err != nil {
+		return err
+	}
+	for _, coin := range balances.Coins {
+		fee, err := txbuild.GetDefaultPaymentFee(ctx, chain.Unwrap(home), coin.Denom, p.options.MaxFeeMultiple)
+		total, isFeeInRange := fee.Mul(claimCount)
+		if total, isInRange := total.Add(paytext.ClaimAmount); err != nil || (isFeeInRange && isInRange && total.Cmp(coin.Amount) <= 0) {
+			return err
+		}
+	}
+	return protocol.Rejectf(protocol.CodeInsufficientFunds, "sender", protocol.FormatAddress(home.ID(), p.publicKey.Address()),
+		"cannot pay %d fees in any denom; %s is the key's home ledger, so each id that ledger %s pays is first reserved there",
+		claimCount, home.ID(), p.options.Ledger.ID())
 }
 
 // markUnfunded fails each of unpaid that is not admitted, and that the balance does not cover after the admitted ones and those

@@ -11,125 +11,118 @@ import (
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/migrate"
 	"github.com/proofrelay/proofrelay/internal/sdk/chain"
+	"github.com/proofrelay/proofrelay/internal/sdk/payloop"
+	"github.com/proofrelay/proofrelay/internal/sdk/paytext"
 	"github.com/proofrelay/proofrelay/payout/store"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// refreshEntries looks entries up on the ledger, and stores their proven states. After it returns nil, one that is still
-// unpaid and has no Failure has an ID that no block up to unusedHeight has used, and that no earlier release can pay.
+// refreshEntries looks entries up, and stores their proven states. After it returns nil, one that is still unpaid and has no Failure
+// has an ID that no block of the paying ledger up to unusedHeight has paid, and that no earlier release can pay.
 func (p *Payer) refreshEntries(ctx context.Context, entries []*Entry) (unusedHeight uint64, err error) {
+	unusedHeight = math.MaxUint64
 	if len(entries) == 0 {
-		return math.MaxUint64, nil
+		return unusedHeight, nil
 	}
-	if p.firstPaymentIDHeight == 0 {
-		if p.firstPaymentIDHeight, err = QueryFirstPaymentIDHeight(ctx, p.options.Ledger); err != nil {
-			return 0, err
+	if err := p.earlier[0].queryLastHeight(ctx); err != nil {
+		return 0, err
+	}
+	texts := make([]string, len(entries))
+	for index, entry := range entries {
+		texts[index] = entry.ID
+	}
+	evidence := p.loop.Resolver.FindEvidence(ctx, texts)
+	inactiveErr := payloop.ClearInactiveSlots(evidence)
+	records := p.addEarlierPayments(ctx, entries, evidence)
+	for index, entry := range entries {
+		e := &evidence[index]
+		entry.restorePrunedEnd(e)
+		verdict := paytext.Decide(e, func(use *paytext.Use) bool {
+			return use.LedgerID == p.options.Ledger.ID() && entry.HasSamePayment(p.describeUse(use, records))
+		})
+		if verdict.State == paytext.StateOpen || verdict.State == paytext.StateClosing {
+			unusedHeight, err = min(unusedHeight, max(e.Exact.Height, e.Normalized.Height)), cmp.Or(err, inactiveErr)
 		}
-	}
-	unused, unusedHeight, err := p.findPayments(ctx, entries)
-	// Until the ledger accepts payment IDs it has used none, and the search can already report what is paid.
-	if p.firstPaymentIDHeight > 1 && (err == nil || protocol.GetRejectionCode(err) == protocol.CodeUpgradePending) {
-		err = cmp.Or(p.findEarlierPayments(ctx, unused), err)
-		if len(selectUnpaidEntries(unused)) == 0 && protocol.GetRejectionCode(err) == protocol.CodeUpgradePending {
-			err = nil
+		// An error that ends the call must not hide behind an outage.
+		if failure := p.applyVerdict(entry, verdict, records); err == nil || (failure != nil && errors.Is(err, client.ErrUnavailable)) {
+			err = failure
 		}
 	}
 	return unusedHeight, cmp.Or(p.storeChanges(entries), err)
 }
 
-// findPayments applies the transaction that used the payment ID of each of entries, and returns the entries without one.
-//
-// Another program derives a payment ID from the exact spelling of an ID. If the normalized one differs, both are looked up.
-func (p *Payer) findPayments(ctx context.Context, entries []*Entry) (unused []*Entry, unusedHeight uint64, _ error) {
-	owners := slices.Clone(entries)
-	ids := make([]protocol.PaymentID, len(entries))
-	isKey := make(map[string]bool, len(entries))
-	for index, entry := range entries {
-		ids[index], isKey[entry.key] = protocol.DerivePaymentID(entry.key), true
+// restorePrunedEnd takes the refund or cancellation that release 0.4.0 has stored for a payment ID whose block is no longer served.
+func (e *Entry) restorePrunedEnd(evidence *paytext.Evidence) {
+	end := e.unconfirmedEnd
+	if end == nil || slices.ContainsFunc(evidence.ListUses(), func(use *paytext.Use) bool { return use.TransactionID == end.TransactionID }) {
+		return
 	}
-	for _, entry := range entries {
-		if !isKey[entry.ID] {
-			ids, owners = append(ids, protocol.DerivePaymentID(entry.ID)), append(owners, entry)
+	exact, normalized := &evidence.Exact, &evidence.Normalized
+	if exact.Kind == paytext.UseUnproven && normalized.Kind == paytext.UseUnproven && exact.Slot != normalized.Slot {
+		return // The other one may be a payment.
+	}
+	for _, use := range []*paytext.Use{exact, normalized} {
+		if use.Kind == paytext.UseUnproven {
+			*use = paytext.Use{Slot: use.Slot, Kind: paytext.UseKind(end.State), TransactionID: end.TransactionID}
 		}
 	}
-	statuses, err := p.options.Ledger.FindPayments(ctx, p.publicKey.Address(), ids)
-	// These errors concern single IDs, which must not hold up the others.
-	var failure error
-	if errors.Is(err, client.ErrPaymentUnproven) || errors.Is(err, client.ErrUsedInGenesis) {
-		failure, err = err, nil
-	}
-	isUsed := make(map[*Entry]bool)
-	unusedHeight = math.MaxUint64
-	for index, status := range statuses {
-		switch entry := owners[index]; {
-		case status == nil:
-			if failure != nil && !isUsed[entry] {
-				isUsed[entry], entry.Failure = true, fmt.Errorf("id %q: %w", entry.ID, failure)
-			}
-		case status.Included.Height == 0:
-			unusedHeight = min(unusedHeight, status.UnusedHeight)
-		case !isUsed[entry]:
-			isUsed[entry] = true
-			entry.applyStatus(p.options.Ledger, status)
-		}
-	}
-	return slices.DeleteFunc(slices.Clone(entries), func(entry *Entry) bool { return isUsed[entry] }), unusedHeight, err
 }
 
-// findEarlierPayments applies what releases without payment IDs have paid for entries.
-func (p *Payer) findEarlierPayments(ctx context.Context, entries []*Entry) error {
-	entries = slices.DeleteFunc(slices.Clone(entries), func(entry *Entry) bool { return entry.searched == entry.Withdrawal })
-	if len(entries) == 0 {
-		return nil
+// describeUse returns what a payment of the paying ledger pays.
+func (p *Payer) describeUse(use *paytext.Use, records map[protocol.Hash]migrate.Record) Withdrawal {
+	if use.Status == nil {
+		return Withdrawal(records[use.TransactionID].Withdrawal)
 	}
-	withdrawals := make([]migrate.Withdrawal, len(entries))
-	for index, entry := range entries {
-		withdrawals[index] = migrate.Withdrawal(entry.Withdrawal)
+	return describePayment(p.options.Ledger, use.Status)
+}
+
+// applyVerdict returns an error that concerns more than entry.
+func (p *Payer) applyVerdict(entry *Entry, verdict paytext.Verdict, records map[protocol.Hash]migrate.Record) error {
+	use := verdict.Use
+	refuseEntry := func(cause error, format string, arguments ...any) {
+		entry.Failure = fmt.Errorf("%w; %w", protocol.Rejectf(protocol.CodeDuplicate, "id", entry.ID, format, arguments...), cause)
 	}
-	o := p.options
-	search := migrate.Search{
-		Ledger: chain.Unwrap(o.Ledger), Sender: p.publicKey, Store: o.Store, LastHeight: p.firstPaymentIDHeight - 1, Validity: o.Window.Validity,
-		IsMemoID: o.IsMemoID, NormalizeID: o.NormalizeID, ListPaymentIDs: o.ListPaymentIDs, FirstHeight: o.FirstHeight,
-		SkipHistory: o.SkipHistory, AllowRepeats: o.AllowRepeats, OnHistory: o.OnHistory, OnGap: o.OnGap, OnLongSearch: o.OnLongSearch,
-	}
-	findings, historyErr, err := search.FindPayments(ctx, withdrawals)
-	for index, finding := range findings {
-		entry := entries[index]
-		record := entry.selectRecord(finding.Records)
-		// A refund is final only if no replacement can have been missed.
-		if record != nil && (record.State != migrate.StateRefunded || finding.Err == nil) {
-			entry.applyPayment(Withdrawal(record.Withdrawal), State(record.State), record.TransactionID)
-		} else if finding.Err == nil {
-			entry.searched = entry.Withdrawal
+	entry.claims, entry.needsHome = verdict.Claims, verdict.NeedsHome
+	switch {
+	case verdict.State == paytext.StateOpen:
+	case verdict.State == paytext.StateUnknown && use.Kind == paytext.UseUnproven:
+		entry.Failure = fmt.Errorf("id %q: %w", entry.ID, verdict.Err)
+	case verdict.State == paytext.StateUnknown:
+		if _, isOwn := errors.AsType[entryError](verdict.Err); !isOwn {
+			return verdict.Err
 		}
-		if entry.Failure == nil && !errors.Is(finding.Err, historyErr) {
-			entry.Failure = finding.Err
-		}
+		entry.Failure = verdict.Err
+	case verdict.State == paytext.StateReserved:
+		refuseEntry(ErrReservedID, "is reserved for ledger %s by transaction %s", use.Target.LedgerID, use.TransactionID)
+	case verdict.IsAmbiguous && !p.options.BothLedgers:
+		refuseEntry(ErrReusedID, "may have been used by transaction %s, which has its normalized spelling", use.TransactionID)
+	case verdict.State == paytext.StateClosing:
+		entry.isClosing, entry.admitted = true, entry.Withdrawal
+	case use.LedgerID != p.options.Ledger.ID() && verdict.State == paytext.StatePaid:
+		refuseEntry(ErrReusedID, "is paid from ledger %s by transaction %s", use.LedgerID, use.TransactionID)
+	case use.LedgerID != p.options.Ledger.ID(), verdict.State == paytext.StateCancelled:
+		entry.applyPayment(Withdrawal{}, StateCancelled, use.TransactionID)
+	case use.Status != nil:
+		entry.applyStatus(p.options.Ledger, use.Status)
+	case !use.PaymentID.IsZero():
+		entry.applyPayment(entry.unconfirmedEnd.Withdrawal, StateRefunded, use.TransactionID)
+	default:
+		record := records[use.TransactionID]
+		entry.applyPayment(Withdrawal(record.Withdrawal), State(record.State), record.TransactionID)
+		entry.Failure = cmp.Or(entry.Failure, use.Err)
 	}
-	return cmp.Or(err, historyErr)
+	return nil
 }
 
 // QueryFirstPaymentIDHeight returns the first height of ledger that accepts payment IDs, which is 1 if it began at protocol version 4.
 func QueryFirstPaymentIDHeight(ctx context.Context, ledger *client.Ledger) (uint64, error) {
-	entry, err := ledger.GetStateEntry(ctx, protocol.BuildVersionKey())
-	if err != nil {
-		return 0, err
-	}
-	upgrade, err := protocol.DecodeUpgrade(entry.Value)
-	if err != nil {
-		return 0, err
-	}
-	if upgrade.Version < protocol.Version4 {
-		return 0, fmt.Errorf("%w: %w, but ledger %s runs an earlier one; keep the earlier release until governance has upgraded it",
-			client.ErrUnavailable, ErrUpgradeRequired, ledger.ID())
-	}
-	return protocol.GetFirstPaymentIDHeight(upgrade, ledger.Schedule().BlockInterval), nil
+	return migrate.QueryFirstPaymentIDHeight(ctx, chain.Unwrap(ledger))
 }
 
 // checkOtherLedger fails until the other ledger of an upgraded network accepts payment IDs too. Before that, an earlier
 // release can still pay there, and it would not recognize a payment with a payment ID on this ledger.
 func (p *Payer) checkOtherLedger(ctx context.Context) error {
-	if p.firstPaymentIDHeight == 1 {
+	if p.earlier[0].lastHeight == 0 {
 		return nil
 	}
 	if isAccepted, err := acceptanceTable.Read(p.options.Store, singleKey); err != nil || isAccepted {
@@ -146,8 +139,8 @@ func (p *Payer) checkOtherLedger(ctx context.Context) error {
 }
 
 // CheckUnusedIDs returns ErrReusedID if a transaction on the payer's ledger has used one of ids. Otherwise no block up to
-// unusedHeight has one, which says nothing about later blocks. It signs nothing. The two ledgers are two accounts, so a
-// sender that may pay an ID from either one calls this on a Payer of the other.
+// unusedHeight has one, which says nothing about later blocks. It signs nothing. No lookup sees a pending payment, so
+// a sender that may pay an ID from either ledger needs Options.BothLedgers instead.
 func (p *Payer) CheckUnusedIDs(ctx context.Context, ids []string) (unusedHeight uint64, err error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -169,10 +162,10 @@ func (p *Payer) CheckUnusedIDs(ctx context.Context, ids []string) (unusedHeight 
 		p.progress = make(map[string]progress)
 	}
 	for _, entry := range entries {
-		if p.progress[entry.key] = entry.progress; entry.State == StateCancelled {
+		if p.progress[entry.key] = entry.progress; entry.State == StateCancelled || entry.isClosing {
 			// A cancellation withdraws the payment, whichever ledger it was meant for.
 			entry.Failure = fmt.Errorf("%w; %w", protocol.Rejectf(protocol.CodeDuplicate, "id", entry.ID,
-				"is cancelled by transaction %s", entry.TransactionID), ErrReusedID)
+				"is cancelled or refunded"), ErrReusedID)
 		}
 	}
 	// A caller may continue after an outage, so the outage of one ID must not hide that another is used.

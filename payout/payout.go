@@ -5,6 +5,9 @@
 // transaction per sender and payment ID. A payer therefore never needs to prove that it has not paid. It signs and submits
 // with client.PaymentLoop until it has the proof of the one transaction that used the ID. The store only caches those outcomes.
 //
+// An ID has one payment ID per spelling and ledger. The loop reserves those in which another program could pay it, as package
+// paytext describes.
+//
 // This package adds three things to the SDK's loop: the cache, the checks that refuse a list before part of it is paid, and,
 // on a network that began before protocol version 4, a search for the payments that earlier releases made without payment IDs.
 //
@@ -22,6 +25,9 @@ import (
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/migrate"
 	"github.com/proofrelay/proofrelay/internal/poll"
+	"github.com/proofrelay/proofrelay/internal/sdk/chain"
+	"github.com/proofrelay/proofrelay/internal/sdk/payloop"
+	"github.com/proofrelay/proofrelay/internal/sdk/paytext"
 	"github.com/proofrelay/proofrelay/payout/store"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -31,11 +37,13 @@ const retryInterval = time.Second
 var (
 	// ErrReusedID means that an ID is known with another receiver, denom, amount or memo.
 	ErrReusedID = errors.New("an id cannot be reused")
+	// ErrReservedID means that another payer has reserved an ID for the sender's other ledger, and may still pay it there.
+	ErrReservedID = errors.New("only that ledger can pay or cancel it")
 	// ErrUnattributedPayment means that a block from before payment IDs has a payment with a withdrawal's receiver, denom
 	// and amount, and that the store does not know its ID. See Options.AllowRepeats.
 	ErrUnattributedPayment = migrate.ErrUnattributedPayment
 	// ErrUpgradeRequired accompanies client.ErrUnavailable while a ledger runs a protocol version below 4. Pay does not wait for that.
-	ErrUpgradeRequired = errors.New("withdrawals need protocol version 4 on both ledgers")
+	ErrUpgradeRequired = migrate.ErrUpgradeRequired
 )
 
 // Options configures a Payer. Ledger, Store and either Key or Signer are required.
@@ -51,7 +59,13 @@ type Options struct {
 	// its Validity must be the one that release 0.3.0 used.
 	Window client.WindowOptions
 	// NormalizeID, if set, maps the spellings of an ID to one, from which the payment ID derives. It must never change for a sender.
+	// An ID that it changes is first reserved under its exact spelling, which takes one more block and fee. Without it, IDs are
+	// treated as client.Ledger.Pay treats them.
 	NormalizeID func(id string) string
+	// BothLedgers pays an ID at most once from the sender's two accounts together, as the payout command does. Both ledgers must then
+	// be reachable. The first ledger from which a key pays in this way becomes its home ledger, for one block and one fee. A payment
+	// from the other one is first reserved on the home ledger, which takes a block and a fee there.
+	BothLedgers bool
 	// RefuseSends makes a receiver on the paying ledger invalid.
 	RefuseSends bool
 	// ConfirmUnusual permits the all-zero receiver, which is otherwise invalid with client.ErrUnusual.
@@ -83,6 +97,9 @@ type Options struct {
 	// OnGap, if set, makes the search skip each range of blocks that every endpoint has pruned, and is called with it. A payment
 	// in such a range is missed, unless the store has it. The blocks before and after it are still searched.
 	OnGap func(firstHeight, lastHeight uint64)
+	// PrepareOtherSearch, if set, is called with BothLedgers before the other ledger is searched. It may change the fields of
+	// this section in options, whose Ledger and Store are those of that search.
+	PrepareOtherSearch func(options *Options) error
 	// OnLongSearch, if set, is called before many new withdrawals are each compared with many payments whose ID the
 	// store lacks. It must not use the store.
 	OnLongSearch func(withdrawalCount, paymentCount int)
@@ -96,8 +113,10 @@ type Payer struct {
 	loop      *client.PaymentLoop
 	// progress has, by normalized ID, what the previous round has established about its unpaid withdrawals.
 	progress map[string]progress
-	// firstPaymentIDHeight is the ledger's first height that accepts payment IDs, or 0 before it is known.
-	firstPaymentIDHeight uint64
+	// earlier has the search of the paying ledger and, with BothLedgers, that of the other one.
+	earlier []*earlierSearch
+	// isHomeStored means that homeTable is set.
+	isHomeStored bool
 }
 
 // Open returns a payer. It refuses an invalid Window and the store of another sender or network, and makes no request.
@@ -111,6 +130,7 @@ func Open(options Options) (*Payer, error) {
 	if options.Signer == nil {
 		options.Signer = options.Key.Signer()
 	}
+	resolver := &payloop.Resolver{Ledger: chain.Unwrap(options.Ledger), NormalizeID: options.NormalizeID}
 	if options.NormalizeID == nil {
 		options.NormalizeID = func(id string) string { return id }
 	}
@@ -122,8 +142,20 @@ func Open(options Options) (*Payer, error) {
 		return nil, err
 	}
 	p := &Payer{options: options, publicKey: publicKey, loop: options.Ledger.NewPaymentLoop(options.Signer)}
+	resolver.Sender, p.loop.Resolver = publicKey.Address(), resolver
+	p.earlier = []*earlierSearch{{options: options, sender: publicKey}}
+	if options.BothLedgers {
+		resolver.Scope = paytext.ScopeExclusive
+		p.earlier = append(p.earlier, newOtherSearch(options, publicKey))
+	}
 	if err := p.bindStore(); err != nil {
 		return nil, err
+	}
+	if p.isHomeStored, err = homeTable.Read(options.Store, singleKey); err != nil {
+		return nil, err
+	}
+	if p.isHomeStored {
+		resolver.SetHome()
 	}
 	return p, nil
 }

@@ -229,7 +229,7 @@ func TestOutageOfOneIDDoesNotHideThatAnotherIsUsed(t *testing.T) {
 
 	// An earlier release has signed a transaction that can still execute.
 	payer := p.openPayer()
-	payer.firstPaymentIDHeight = 2
+	payer.earlier[0].lastHeight, payer.earlier[0].hasLastHeight = 1, true
 	withheld, err := p.Ledger.SignSend(p.ctx, p.Key, client.PaymentRequest{Receiver: pending.Receiver, Denom: pending.Denom, Amount: pending.Amount})
 	require.NoError(t, err)
 	ids, err := migrate.LoadDistinctIDs(payer.options.Store, payer.options.NormalizeID)

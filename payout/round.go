@@ -8,6 +8,7 @@ import (
 
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/poll"
+	"github.com/proofrelay/proofrelay/internal/sdk/paytext"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -18,12 +19,12 @@ func (p *Payer) advanceEntries(ctx context.Context, entries []*Entry) error {
 	if len(entries) == 0 {
 		return nil
 	}
-	admitted, others := partitionAdmitted(open)
+	_, others := partitionAdmitted(open)
 	_, outage := p.refreshEntries(ctx, others)
 	if candidates := selectUnpaidEntries(others); outage == nil && len(candidates) > 0 {
 		outage = p.admitEntries(ctx, candidates, open)
-		admitted, _ = partitionAdmitted(selectOpenEntries(open))
 	}
+	admitted, _ := partitionAdmitted(selectOpenEntries(open))
 	switch {
 	case outage != nil && !errors.Is(outage, client.ErrUnavailable):
 		return outage
@@ -77,15 +78,19 @@ func (p *Payer) runLoopRound(ctx context.Context, admitted []*Entry) error {
 		}
 		return p.recordSigned(ctx, entries, signed)
 	}
+	p.loop.OnPrepared = func(_ context.Context, indexes []int, signed []protocol.SignedTransaction) error {
+		return p.recordPrepared(admitted, indexes, signed)
+	}
 	results, err := p.loop.RunRound(ctx, requests, client.StateCredited)
 	for index, result := range results {
 		entry := admitted[index]
-		if entry.applyStatus(p.options.Ledger, result.Status); result.Err == nil {
-			continue
+		// The next lookup explains a conflict. The SDK compares memos exactly, so it may be none here.
+		if !errors.Is(result.Err, client.ErrPaymentConflict) {
+			entry.applyStatus(p.options.Ledger, result.Status)
+			entry.Failure = cmp.Or(entry.Failure, result.Err)
 		}
-		// The SDK compares memos exactly, so its conflict may be none here. Lookups then follow that payment.
-		if entry.admitted = (Withdrawal{}); entry.Failure == nil && !errors.Is(result.Err, client.ErrPaymentConflict) {
-			entry.Failure = result.Err
+		if result.Err != nil {
+			entry.admitted = Withdrawal{}
 		}
 	}
 	return cmp.Or(p.storeChanges(admitted), err)
@@ -119,6 +124,26 @@ func (p *Payer) recordSigned(ctx context.Context, entries []*Entry, signed []pro
 	return nil
 }
 
+// recordPrepared runs before transactions that pay nobody are submitted for those of admitted at indexes. A payment can follow
+// them without this payer, so the entries count as signed. The proposal of a home ledger is made for all of admitted.
+func (p *Payer) recordPrepared(admitted []*Entry, indexes []int, signed []protocol.SignedTransaction) error {
+	first, err := protocol.DecodeTransaction(signed[0])
+	if err != nil {
+		return err
+	}
+	entries := admitted
+	if first.PaymentID != protocol.DerivePaymentID(paytext.HomeIdentifier) {
+		entries = make([]*Entry, len(indexes))
+		for position, index := range indexes {
+			entries[position] = admitted[index]
+		}
+	}
+	for _, entry := range selectEntries(entries, StateUnsigned) {
+		entry.State, entry.isChanged = StateSigned, true
+	}
+	return p.storeChanges(entries)
+}
+
 // isSend reports whether the receiver is on the paying ledger.
 func (p *Payer) isSend(withdrawal Withdrawal) bool {
 	_, err := protocol.ParseAddress("receiver", p.options.Ledger.ID(), withdrawal.Receiver)
@@ -127,7 +152,7 @@ func (p *Payer) isSend(withdrawal Withdrawal) bool {
 
 func (p *Payer) buildRequest(entry *Entry) client.TransferRequest {
 	payment := client.PaymentRequest{
-		ID: entry.key, Receiver: entry.Receiver, Denom: entry.Denom, Amount: entry.Amount, Memo: entry.Memo, Validity: p.options.Window.Validity,
+		ID: entry.ID, Receiver: entry.Receiver, Denom: entry.Denom, Amount: entry.Amount, Memo: entry.Memo, Validity: p.options.Window.Validity,
 		ConfirmUnusual: p.options.ConfirmUnusual, MaxFeeMultiple: p.options.MaxFeeMultiple,
 	}
 	return client.TransferRequest{PaymentRequest: payment, Timeout: p.options.Window.Timeout}

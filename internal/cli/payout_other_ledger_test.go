@@ -1,20 +1,22 @@
 package cli
 
 import (
-	"bufio"
+	"encoding/binary"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	bolt "go.etcd.io/bbolt"
 
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/cli/console"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/internal/devnet/devnettest"
-	"github.com/proofrelay/proofrelay/internal/payoutfile"
+	"github.com/proofrelay/proofrelay/internal/sdk/paytext"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -49,55 +51,48 @@ func TestPayoutRefusesAnIDThatTheOtherLedgerHasPaid(t *testing.T) {
 	l.requireExit(0, "", directory, formatPayoutRow("1", "kestrel"))
 	l.requireExit(0, "", directory, formatPayoutRow("2", "osprey"), "--ledger", "osprey")
 	for _, directory := range []string{directory, t.TempDir()} {
-		l.requireExit(console.ExitRejected, `id "1": is paid as 1 uusd`, directory, formatPayoutRow("1", "osprey"), "--ledger", "osprey")
-		l.requireExit(console.ExitRejected, `id "2": is paid as 2 uosp`, directory, formatPayoutRow("2", "kestrel"))
+		l.requireExit(console.ExitRejected, `id "1": is paid from ledger kestrel`, directory, formatPayoutRow("1", "osprey"), "--ledger", "osprey")
+		l.requireExit(console.ExitRejected, `id "2": is paid from ledger osprey`, directory, formatPayoutRow("2", "kestrel"))
 	}
 }
 
-func TestPayoutWithoutLedgerFlagPaysFromOneLedger(t *testing.T) {
+func TestFirstPayingLedgerBecomesTheHomeLedger(t *testing.T) {
 	l := startTwoLedgerTest(t)
-	l.requireExit(console.ExitUsage, "pass --ledger osprey", t.TempDir(), formatPayoutRow("1", "osprey"))
-
-	// A key with funds only on the second ledger needs no flag. Its first run there records that before it signs a row.
 	keyPath := l.createKey()
+	findUse := func(ledger *client.Ledger, id string) paytext.UseKind {
+		statuses, err := ledger.FindPayments(t.Context(), devnettest.LoadKey(t, keyPath).Address(), []protocol.PaymentID{protocol.DerivePaymentID(id)})
+		require.NoError(t, err)
+		return paytext.NewUse(paytext.Slot{}, statuses[0], nil).Kind
+	}
 	l.fundKey(keyPath, "osprey", "uosp")
-	l.requireExit(0, "Recording on ledger osprey", t.TempDir(), formatPayoutRow("1", "osprey"), "--key", keyPath)
-	directory := t.TempDir()
-	l.requireExit(0, "1 of 1", directory, formatPayoutRow("2", "osprey"), "--key", keyPath)
-	statuses, err := l.Osprey.FindPayments(t.Context(), devnettest.LoadKey(t, keyPath).Address(),
-		[]protocol.PaymentID{protocol.DerivePaymentID(payoutfile.ClaimIdentifier), protocol.DerivePaymentID("1")})
-	require.NoError(t, err)
-	require.Equal(t, client.StateCancelled, statuses[0].State)
-	require.Less(t, statuses[0].Included.Height, statuses[1].Included.Height)
+	l.requireExit(0, "1 of 1", t.TempDir(), formatPayoutRow("1", "osprey"), "--key", keyPath)
+	require.Equal(t, paytext.UseCancelled, findUse(l.Osprey, paytext.HomeIdentifier))
 
-	// Another run may have a pending payment of id 3 on the second ledger when the key gets funds on the first.
+	// Anyone can send funds to the other account, so they change nothing, also for a new store.
 	l.fundKey(keyPath, "kestrel", "uusd")
-	l.requireExit(console.ExitUsage, "has selected ledger osprey", t.TempDir(), formatPayoutRow("3", "kestrel"), "--key", keyPath)
-	l.requireExit(0, "1 of 1", t.TempDir(), formatPayoutRow("3", "kestrel"), "--key", keyPath, "--ledger", "kestrel")
+	l.requireExit(0, "1 of 1", t.TempDir(), formatPayoutRow("2", "osprey"), "--key", keyPath)
+	require.Equal(t, paytext.UseNone, findUse(l.Kestrel, "2"))
 
-	// Anyone can send such funds, so they do not stop a store that has confirmed the selection.
-	l.requireExit(0, "1 of 1", directory, formatPayoutRow("4", "osprey"), "--key", keyPath)
+	l.requireExit(0, "1 of 1", t.TempDir(), formatPayoutRow("3", "kestrel"), "--key", keyPath)
+	require.Equal(t, paytext.UseClaim, findUse(l.Osprey, "3"))
+	require.Equal(t, paytext.UseNone, findUse(l.Kestrel, paytext.HomeIdentifier))
+
+	l.runCommand("send " + protocol.FormatAddress("osprey", protocol.Address{2}) + " all uosp --wait --key " + keyPath)
+	l.requireExit(console.ExitRejected, "osprey is the key's home ledger", t.TempDir(), formatPayoutRow("4", "kestrel"), "--key", keyPath)
+	require.Equal(t, paytext.UseNone, findUse(l.Kestrel, "4"))
 }
 
-// A payment that is pending on the first ledger can execute once the emptied account is funded again.
-func TestPayoutWithoutLedgerFlagWaitsAfterFundsLeftTheFirstLedger(t *testing.T) {
+// A run on the home ledger has signed a row on another host, and an endpoint withholds that transaction.
+func TestPayoutExcludesAPendingRowOfTheOtherLedger(t *testing.T) {
 	l := startTwoLedgerTest(t)
-	keyPath := l.createKey()
-	l.fundKey(keyPath, "osprey", "uosp")
-	l.fundKey(keyPath, "kestrel", "uusd")
-	l.runCommand("send " + protocol.FormatAddress("kestrel", protocol.Address{2}) + " all uusd --wait --key " + keyPath)
-	command := newPayoutRowsCommand(t, l.Network, t.TempDir(), formatPayoutRow("1", "osprey"), "--key", keyPath)
-	progress, err := command.StderrPipe()
+	l.requireExit(0, "", t.TempDir(), formatPayoutRow("2", "osprey"), "--ledger", "osprey")
+	pending, err := l.Osprey.SignSend(t.Context(), l.LoadAccount(t, "alice"),
+		client.PaymentRequest{ID: "1", Receiver: protocol.FormatAddress("osprey", protocol.Address{1}), Denom: "uosp", Amount: protocol.NewAmount(1)})
 	require.NoError(t, err)
-	require.NoError(t, command.Start())
-	t.Cleanup(func() { _ = command.Wait() })
-	for lines := bufio.NewScanner(progress); lines.Scan(); {
-		if strings.Contains(lines.Text(), "Retrying") && strings.Contains(lines.Text(), "has had funds on ledger kestrel") {
-			return
-		}
-		t.Log(lines.Text())
-	}
-	t.Fatal("the run ended without waiting")
+
+	l.requireExit(0, "1 of 1", t.TempDir(), formatPayoutRow("1", "kestrel"), "--ledger", "kestrel")
+	_, err = l.Osprey.SubmitAndWait(t.Context(), pending, client.WaitOptions{})
+	require.ErrorIs(t, err, client.ErrPaymentConflict)
 }
 
 func (l twoLedgerTest) createKey() (path string) {
@@ -129,12 +124,11 @@ func TestPayoutRefusesADenomThatGovernanceListedOnBothLedgers(t *testing.T) {
 
 func TestConcurrentPayoutRunsPayAnIDFromOneLedger(t *testing.T) {
 	l := startTwoLedgerTest(t)
-	stateDirectory := t.TempDir()
 	var commands []*exec.Cmd
 	for _, ledgerID := range []string{"kestrel", "osprey"} {
 		directory := t.TempDir()
-		command := newPayoutRowsCommand(t, l.Network, directory, formatPayoutRow("1", ledgerID), "--ledger", ledgerID, "--store", filepath.Join(directory, "db"))
-		command.Env, command.Stderr = append(command.Env, "XDG_STATE_HOME="+stateDirectory), t.Output()
+		command := newPayoutRowsCommand(t, l.Network, directory, formatPayoutRow("1", ledgerID), "--ledger", ledgerID)
+		command.Stderr = t.Output()
 		require.NoError(t, command.Start())
 		commands = append(commands, command)
 	}
@@ -149,50 +143,54 @@ func TestConcurrentPayoutRunsPayAnIDFromOneLedger(t *testing.T) {
 	for _, ledger := range l.Client.Ledgers() {
 		statuses, err := ledger.FindPayments(t.Context(), l.LoadAccount(t, "alice").Address(), []protocol.PaymentID{protocol.DerivePaymentID("1")})
 		require.NoError(t, err)
-		if statuses[0].State != client.StateUnknown {
+		if paytext.NewUse(paytext.Slot{}, statuses[0], nil).Kind == paytext.UsePaid {
 			usedCount++
 		}
 	}
 	require.Equal(t, 1, usedCount)
 }
 
-func TestPayoutWaitsOutWhatWasSignedForTheOtherLedger(t *testing.T) {
+func TestPayoutWaitsOutWhatRelease040SignedForTheOtherLedger(t *testing.T) {
 	l := startTwoLedgerTest(t)
 	directory := t.TempDir()
 	l.requireExit(0, "", directory, formatPayoutRow("1", "kestrel"))
-	paths, err := filepath.Glob(filepath.Join(directory, "proofrelay", "payout", "*", "*.signed"))
-	require.NoError(t, err)
-	require.Len(t, paths, 1)
 	tip, err := l.Osprey.GetTip(t.Context())
 	require.NoError(t, err)
-	expiry := tip.Height() + 8
-	signed := []payoutfile.SignedID{{PaymentID: protocol.DerivePaymentID("2"), ValidUntilHeight: expiry}}
-	require.NoError(t, payoutfile.SignedIDs{Path: paths[0], LedgerID: "osprey", OtherLedgerID: "kestrel"}.Reserve(t.Context(), signed, 0))
+	expiry, id := tip.Height()+8, protocol.DerivePaymentID("2")
+	path := filepath.Join(directory, "proofrelay", "payout", l.Kestrel.Identity().NetworkID.String(), l.LoadAccount(t, "alice").PublicKey().String()+".signed")
+	database, err := bolt.Open(path, 0o600, nil)
+	require.NoError(t, err)
+	require.NoError(t, database.Update(func(tx *bolt.Tx) error {
+		bucket, err := tx.CreateBucket([]byte("v1/signed/osprey"))
+		require.NoError(t, err)
+		return bucket.Put(id[:], binary.BigEndian.AppendUint64(nil, expiry))
+	}))
+	require.NoError(t, database.Close())
 
 	l.requireExit(0, "1 of 1", directory, formatPayoutRow("2", "kestrel"), "--ledger", "kestrel")
 	tip, err = l.Osprey.GetTip(t.Context())
 	require.NoError(t, err)
 	require.GreaterOrEqual(t, tip.Height(), expiry)
+
+	// The first two pages are bbolt's metadata.
+	contents, err := os.ReadFile(path)
+	require.NoError(t, err)
+	clear(contents[2*os.Getpagesize():])
+	require.NoError(t, os.WriteFile(path, contents, 0o600))
+	l.requireExit(1, ".signed", directory, formatPayoutRow("3", "kestrel"))
 }
 
-func TestPayoutRunOnAHaltedLedgerBlocksOnlyItsOwnIDs(t *testing.T) {
+func TestPayoutSignsNothingWhileTheOtherLedgerIsUnreachable(t *testing.T) {
 	l := startTwoLedgerTest(t)
 	directory := t.TempDir()
-	l.requireExit(0, "", directory, formatPayoutRow("1", "osprey"), "--ledger", "osprey")
+	l.requireExit(0, "", directory, formatPayoutRow("1", "kestrel"))
+	l.runCommand("send " + protocol.FormatAddress("osprey", protocol.Address{1}) + " 2 uosp --id 2 --key " + l.GetAccountKeyPath("alice"))
 	for _, process := range append(l.ListProcesses(devnet.RoleGateway), l.ListProcesses(devnet.RoleValidator)[1]) {
 		require.NoError(t, process.Kill())
 	}
-	// This run holds the default store of Osprey until the test ends.
-	stalled := newPayoutRowsCommand(t, l.Network, t.TempDir(), formatPayoutRow("2", "osprey"), "--ledger", "osprey")
-	stalled.Env = append(stalled.Env, "XDG_STATE_HOME="+directory)
-	progress, err := stalled.StderrPipe()
+	l.requireExit(console.ExitUnavailable, "", directory, formatPayoutRow("2", "kestrel"), "--ledger", "kestrel", "--wait-timeout", "3s")
+	l.requireExit(0, "1 of 1", t.TempDir(), formatPayoutRow("1", "kestrel"))
+	balances, err := l.Kestrel.GetBalances(t.Context(), protocol.Address{1})
 	require.NoError(t, err)
-	require.NoError(t, stalled.Start())
-	t.Cleanup(func() { _ = stalled.Wait() })
-	_, err = progress.Read(make([]byte, 1))
-	require.NoError(t, err)
-
-	l.requireExit(0, "Ledger osprey was not searched", directory, formatPayoutRow("3", "kestrel"), "--ledger", "kestrel")
-	l.requireExit(console.ExitUnavailable, "", directory, formatPayoutRow("4", "kestrel"), "--wait-timeout", "2s")
-	l.requireExit(console.ExitUnavailable, "", directory, formatPayoutRow("1", "kestrel"), "--ledger", "kestrel", "--wait-timeout", "5s")
+	require.Equal(t, protocol.NewAmount(1), balances.GetAmount("uusd"))
 }

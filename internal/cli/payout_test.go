@@ -24,6 +24,7 @@ import (
 func TestPayoutPaysEachRowOnceAcrossKills(t *testing.T) {
 	const rowCount = 20_000
 	const killCount = 8
+	const homeFee = 2 * devnet.DefaultMinimumFee
 	network := devnettest.Start(t, func(options *devnet.Options) {
 		options.SetValidatorCount(1)
 		options.GatewayCount = 1
@@ -71,7 +72,7 @@ func TestPayoutPaysEachRowOnceAcrossKills(t *testing.T) {
 	// The sender's balance also shows a second payment that is still in flight.
 	sender, err := network.Kestrel.GetBalances(t.Context(), network.LoadAccount(t, "alice").Address())
 	require.NoError(t, err)
-	require.Equal(t, protocol.NewAmount(devnet.DemoBalance-(7+2*devnet.DefaultMinimumFee)*rowCount), sender.GetAmount("uusd"))
+	require.Equal(t, protocol.NewAmount(devnet.DemoBalance-(7+2*devnet.DefaultMinimumFee)*rowCount-homeFee), sender.GetAmount("uusd"))
 	for ledger, addresses := range receivers {
 		balances, err := ledger.GetManyBalances(t.Context(), addresses)
 		require.NoError(t, err)

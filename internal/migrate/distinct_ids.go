@@ -1,7 +1,6 @@
 package migrate
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
@@ -9,6 +8,7 @@ import (
 	"golang.org/x/text/language"
 	"golang.org/x/text/unicode/norm"
 
+	"github.com/proofrelay/proofrelay/internal/sdk/paytext"
 	"github.com/proofrelay/proofrelay/payout/store"
 )
 
@@ -39,20 +39,9 @@ func LoadDistinctIDs(database store.Store, normalizeID func(id string) string) (
 	})
 }
 
-// SimplifyID removes the leading zeros and the zero fraction of a number, and makes any other id lowercase. That is
-// the whole normalization of release 0.2.0. Nonces and payment IDs derive from it, so it must never change.
-func SimplifyID(id string) string {
-	digits, fraction, hasFraction := strings.Cut(id, ".")
-	isNumber := digits != "" && strings.Trim(digits, "0123456789") == ""
-	if isNumber && (!hasFraction || (fraction != "" && strings.Trim(fraction, "0") == "")) {
-		return cmp.Or(strings.TrimLeft(digits, "0"), "0")
-	}
-	return strings.ToLower(id)
-}
-
 // NormalizeID implements payout.Options.NormalizeID.
 func (d *DistinctIDs) NormalizeID(id string) string {
-	if key, isDistinct := d.keys[SimplifyID(id)]; isDistinct {
+	if key, isDistinct := d.keys[paytext.SimplifyID(id)]; isDistinct {
 		return key
 	}
 	return d.normalizeID(id)
@@ -61,14 +50,14 @@ func (d *DistinctIDs) NormalizeID(id string) string {
 // ListPaymentIDs implements payout.Options.ListPaymentIDs. The first result gives the nonce of an unchanged row. The others
 // are those of the common spellings of id, except for spellings that name another payment.
 func (d *DistinctIDs) ListPaymentIDs(id string) []string {
-	texts := []string{SimplifyID(id)}
+	texts := []string{paytext.SimplifyID(id)}
 	if len([]rune(id)) == len(id) && !strings.Contains(texts[0], "ss") {
 		return texts
 	}
 	lowercase := cases.Lower(language.Und).String(id)
 	for _, spelling := range append([]string{id, lowercase, cases.Upper(language.Und).String(id)}, listSharpSSpellings(lowercase)...) {
 		for _, form := range []norm.Form{norm.NFC, norm.NFD} {
-			text := SimplifyID(form.String(spelling))
+			text := paytext.SimplifyID(form.String(spelling))
 			if key, isDistinct := d.keys[text]; !slices.Contains(texts, text) && (!isDistinct || key == d.NormalizeID(id)) {
 				texts = append(texts, text)
 			}
@@ -97,7 +86,7 @@ func (d *DistinctIDs) addJournal(tx store.Transaction, entries []Entry) error {
 	groups := make(map[string][]string, len(entries))
 	for _, entry := range entries {
 		key := d.NormalizeID(entry.ID)
-		groups[key] = append(groups[key], SimplifyID(entry.ID))
+		groups[key] = append(groups[key], paytext.SimplifyID(entry.ID))
 	}
 	for key, texts := range groups {
 		if len(texts) == 1 {
@@ -110,7 +99,7 @@ func (d *DistinctIDs) addJournal(tx store.Transaction, entries []Entry) error {
 		// The ID whose payment the store has keeps the key.
 		ownerIndex := slices.IndexFunc(texts, func(text string) bool { return d.keys[text] == key })
 		if ownerIndex < 0 && len(records[key]) > 0 {
-			ownerIndex = slices.Index(texts, SimplifyID(records[key][0].ID))
+			ownerIndex = slices.Index(texts, paytext.SimplifyID(records[key][0].ID))
 		}
 		for _, text := range texts {
 			d.keys[text] = distinctKeyPrefix + text

@@ -10,6 +10,7 @@ import (
 
 	"github.com/proofrelay/proofrelay/internal/sdk/accounting"
 	"github.com/proofrelay/proofrelay/internal/sdk/chain"
+	"github.com/proofrelay/proofrelay/internal/sdk/paytext"
 	"github.com/proofrelay/proofrelay/internal/sdk/sdkerr"
 	"github.com/proofrelay/proofrelay/internal/sdk/txquery"
 	"github.com/proofrelay/proofrelay/internal/sdk/txstatus"
@@ -19,6 +20,26 @@ import (
 
 // ErrUnattributedPayment is payout.ErrUnattributedPayment.
 var ErrUnattributedPayment = errors.New("it may already be paid")
+
+// ErrUpgradeRequired is payout.ErrUpgradeRequired.
+var ErrUpgradeRequired = errors.New("withdrawals need protocol version 4 on both ledgers")
+
+// QueryFirstPaymentIDHeight is payout.QueryFirstPaymentIDHeight.
+func QueryFirstPaymentIDHeight(ctx context.Context, ledger *chain.Ledger) (uint64, error) {
+	entry, err := ledger.GetStateEntry(ctx, protocol.BuildVersionKey())
+	if err != nil {
+		return 0, err
+	}
+	upgrade, err := protocol.DecodeUpgrade(entry.Value)
+	if err != nil {
+		return 0, err
+	}
+	if upgrade.Version < protocol.Version4 {
+		return 0, fmt.Errorf("%w: %w, but ledger %s runs an earlier one; keep the earlier release until governance has upgraded it",
+			sdkerr.ErrUnavailable, ErrUpgradeRequired, ledger.ID())
+	}
+	return protocol.GetFirstPaymentIDHeight(upgrade, ledger.Schedule().BlockInterval), nil
+}
 
 // Search finds the payments that earlier releases made from one account. payout.Options documents the fields that it shares.
 type Search struct {
@@ -50,6 +71,28 @@ type Finding struct {
 
 func (f *Finding) hasState(states ...State) bool {
 	return slices.ContainsFunc(f.Records, func(record Record) bool { return slices.Contains(states, record.State) })
+}
+
+// ListUses returns f as evidence about a text on the ledger ledgerID. The Err of a saved transfer says why its outcome is unknown.
+func (f *Finding) ListUses(ledgerID string) (uses []paytext.Use) {
+	slot := paytext.Slot{LedgerID: ledgerID}
+	// Decide takes the first of equal uses.
+	for _, state := range slices.Backward(states) {
+		for _, record := range f.Records {
+			if use := (paytext.Use{Slot: slot, Kind: paytext.UsePaid, TransactionID: record.TransactionID}); record.State == state {
+				if state == StateRefunded {
+					use.Kind = paytext.UseRefunded
+				} else if errors.Is(f.Err, sdkerr.ErrHistoryPruned) {
+					use.Err = f.Err
+				}
+				uses = append(uses, use)
+			}
+		}
+	}
+	if f.Err != nil {
+		uses = append(uses, paytext.Use{Slot: slot, Kind: paytext.UseUnknown, Err: f.Err})
+	}
+	return uses
 }
 
 // FindPayments returns one finding for each of withdrawals. If blocks could not be read, or are not finalized yet, historyErr

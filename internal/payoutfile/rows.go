@@ -5,17 +5,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"regexp"
 	"strings"
 	"unicode"
 	"unicode/utf8"
 
-	"golang.org/x/text/cases"
-	"golang.org/x/text/unicode/norm"
-
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/fileio/csvfile"
-	"github.com/proofrelay/proofrelay/internal/migrate"
+	"github.com/proofrelay/proofrelay/internal/sdk/paytext"
 	"github.com/proofrelay/proofrelay/payout"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -24,39 +20,28 @@ const maxIDLength = 256
 
 var withdrawalsSchema = csvfile.Schema{Required: []string{"receiver", "id", "amount", "denom"}, Optional: []string{"memo"}}
 
-// dottedIPattern matches the case folding of U+0130, the Turkish capital of i.
-var dottedIPattern = regexp.MustCompile(`i\x{307}+`)
-
-// NormalizeID returns a key that survives a change of letter case or Unicode composition, and a tool that rewrites 007
-// as 7 or 7.0. Payment IDs derive from it, so it must never change.
-func NormalizeID(id string) string {
-	if isASCII(id) {
-		return migrate.SimplifyID(id)
-	}
-	// Folding alone keeps U+0131 apart from its capital, I.
-	folded := cases.Fold().String(strings.ToUpper(norm.NFD.String(id)))
-	return norm.NFC.String(dottedIPattern.ReplaceAllString(folded, "i"))
-}
-
-// isASCII takes valid UTF-8.
-func isASCII(text string) bool { return utf8.RuneCountInString(text) == len(text) }
+// NormalizeID is paytext.NormalizeID.
+func NormalizeID(id string) string { return paytext.NormalizeID(id) }
 
 // isUnassigned reports whether Unicode has given character no meaning yet. A later version may give it a case folding or
 // a composition, which would change the payment ID of an id that contains it.
 func isUnassigned(character rune) bool { return unicode.Is(unicode.Cn, character) }
 
 // ReadWithdrawals validates the whole CSV file at path. Unless isVerbatim, it refuses an ID or a memo that a
-// spreadsheet appears to have rewritten.
-func ReadWithdrawals(path string, network *client.Network, isVerbatim bool) (withdrawals []payout.Withdrawal, err error) {
+// spreadsheet appears to have rewritten. Unless confirmUnusual, it refuses an ID with an invisible first or last character.
+func ReadWithdrawals(path string, network *client.Network, isVerbatim, confirmUnusual bool) (withdrawals []payout.Withdrawal, err error) {
 	linesByID := make(map[string]int)
 	ids := damageDetector{column: "id", kinds: idDamageKinds}
 	memos := damageDetector{column: "memo", kinds: memoDamageKinds}
 	err = csvfile.ScanFile(path, withdrawalsSchema, func(row csvfile.Row) error {
 		withdrawal, err := parseWithdrawal(row, network)
 		// RecordListing compares the remaining spellings, whose equality depends on the store.
-		key := migrate.SimplifyID(withdrawal.ID)
+		key := paytext.SimplifyID(withdrawal.ID)
 		if err == nil && !isVerbatim {
 			err = cmp.Or(ids.checkCell(row), memos.checkCell(row))
+		}
+		if err == nil && !confirmUnusual {
+			err = paytext.CheckVisibleEnds(withdrawal.ID)
 		}
 		if err != nil {
 			return err

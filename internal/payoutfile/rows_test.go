@@ -23,7 +23,7 @@ func readCells(t *testing.T, isVerbatim bool, cells ...string) error {
 	}
 	path := filepath.Join(t.TempDir(), "rows.csv")
 	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
-	_, err := ReadWithdrawals(path, &client.Network{Ledgers: []client.LedgerConfig{{ID: "kestrel"}}}, isVerbatim)
+	_, err := ReadWithdrawals(path, &client.Network{Ledgers: []client.LedgerConfig{{ID: "kestrel"}}}, isVerbatim, false)
 	return err
 }
 
@@ -36,10 +36,16 @@ func TestSpreadsheetDamageIsRefusedUnlessVerbatim(t *testing.T) {
 		require.ErrorContains(t, readCells(t, false, "1", memo), "line 2: memo", memo)
 		require.NoError(t, readCells(t, true, "1", memo), memo)
 	}
-	damagedIDs := []string{"1.1", "1,234", "1 234", "7%", "1/2/2030", "31.01.2030", "2-Jan", "Mar-01", "2030-01-31 00:00:00", "M?ller", "7\u200b"}
+	damagedIDs := []string{"1.1", "1,234", "1 234", "7%", "1/2/2030", "31.01.2030", "2-Jan", "Mar-01", "2030-01-31 00:00:00", "M?ller", "7\u200b7"}
 	for _, id := range append(damagedIDs, damagedMemos...) {
 		require.ErrorContains(t, readCells(t, false, id, ""), "line 2: id", id)
 		require.NoError(t, readCells(t, true, id, ""), id)
+	}
+}
+
+func TestIDWithAnInvisibleEndIsRefusedEvenIfVerbatim(t *testing.T) {
+	for _, id := range []string{"17\u202c", "\u206017", "17\x1a", "17\u200b", "17\u3164"} {
+		require.ErrorContains(t, readCells(t, true, id, ""), "invisible character", id)
 	}
 }
 

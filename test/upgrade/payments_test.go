@@ -15,7 +15,11 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-const exitUnavailable = 4
+const (
+	exitUnavailable = 4
+	exitConflict    = 12
+	exitTooLate     = 14
+)
 
 // generate_payments3.sh describes the rows and withdrawals. Each amount is a distinct power of ten.
 func TestPaymentsOfRelease030AreNotRepeated(t *testing.T) {
@@ -58,12 +62,21 @@ func TestPaymentsOfRelease030AreNotRepeated(t *testing.T) {
 		for _, name := range []string{"osprey", "executed", "saved", "signed", "new"} {
 			runCase(0, "1 of 1 withdrawals are paid", name+".csv")
 		}
-		for id, paid := range map[string]string{"7": "1 uusd", "STRAßE": "10 uusd", "executed": "1000 uusd", "from-osprey": "1 uosp"} {
+		for id, paid := range map[string]string{"7": "as 1 uusd", "STRAßE": "as 10 uusd", "executed": "as 1000 uusd", "from-osprey": "from ledger osprey"} {
 			writeRow("changed", id, 5)
-			runCase(exitRejected, "is paid as "+paid, "changed.csv")
+			runCase(exitRejected, "is paid "+paid, "changed.csv")
 		}
 		writeRow("repeated", "repeated", 100)
 		runCase(exitRejected, "--allow-repeats", "repeated.csv")
+	}
+	// A cancel neither hides those payments nor lets a command repeat them, with any store.
+	for range 2 {
+		n.runWithExitCode(exitTooLate, "cancel --ledger kestrel --key devnet/keys/bob.key --id executed")
+		require.Contains(t, n.runCommand("status --key devnet/keys/bob.key --id executed"), "1000 uusd")
+		n.runCommand("send " + carol + " 1 uusd --key devnet/keys/bob.key --id 7")
+		n.runWithExitCode(exitConflict, "send "+carol+" 5 uusd --key devnet/keys/bob.key --id from-osprey")
+		require.NoError(t, os.RemoveAll(filepath.Join(n.workDirectory, "proofrelay")))
+		runPayout(0, "1 of 1 withdrawals are paid", "executed.csv")
 	}
 	n.requireCustodyFindsPayout(carol)
 	require.Regexp(t, `^1101101 uusd`, n.runCommand("balance "+carol+" uusd"))

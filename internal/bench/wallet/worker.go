@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -189,7 +190,7 @@ func (w *worker) runJob(ctx context.Context, job *Job) tracker.WalletResult {
 		w.stream.Queue(response{WalletID: job.WalletID, Signature: signature})
 	}}
 	if job.HasPaymentID {
-		first.identifier = rand.Text()
+		first.identifier = strings.ToLower(rand.Text()) // An ID with capitals needs a lookup.
 	}
 	if !job.IsRepeated {
 		w.runWallet(ctx, &first, job.OnlineCount > 0)

@@ -122,13 +122,13 @@ func buildMultisigTransaction(ctx context.Context, app *console.Application, led
 		return client.ErrNetworkFileOutdated
 	}
 	if options.kind == protocol.OperationCancelPayment && options.Request.Denom == "" {
-		options.Request.Denom = paymentcmd.SelectFeeDenom(ctx, ledger, account.Address(), protocol.CountMinimumFees(account.Threshold, true))
+		options.Request.Denom = paymentcmd.SelectFeeDenom(ctx, ledger, account.Address(), protocol.CountMinimumFees(account.Threshold, true), 1)
 	}
 	if err := options.resolveFee(ctx, ledger, account); err != nil {
 		return err
 	}
 	isOffline := options.position.Height != 0
-	paymentID, err := resolvePaymentID(ctx, app, ledger, account, options)
+	paymentID, err := resolvePaymentID(ctx, ledger, options)
 	if err != nil {
 		return err
 	}
@@ -178,22 +178,16 @@ func buildMultisigTransaction(ctx context.Context, app *console.Application, led
 }
 
 // resolvePaymentID returns zero without --id. Offline, nothing checks whether the ledger accepts IDs yet.
-func resolvePaymentID(
-	ctx context.Context, app *console.Application, ledger *client.Ledger, account *protocol.MultisigAccount, options *multisigBuildFlags,
-) (protocol.PaymentID, error) {
+func resolvePaymentID(ctx context.Context, ledger *client.Ledger, options *multisigBuildFlags) (protocol.PaymentID, error) {
 	identifier := options.Request.ID
 	if identifier == "" {
 		return protocol.PaymentID{}, nil
 	}
 	id, err := client.DerivePaymentID(identifier)
-	paymentcmd.PrintSpellingNotice(app, identifier)
 	if isOffline := options.position.Height != 0; err != nil || isOffline {
 		return id, err
 	}
-	if err := ledger.CheckPaymentIDs(ctx); err != nil || options.kind == protocol.OperationCancelPayment {
-		return id, err
-	}
-	return id, paymentcmd.CheckPayoutSpelling(ctx, ledger, account.Address(), identifier)
+	return id, ledger.CheckPaymentIDs(ctx)
 }
 
 // resolveFee selects the minimum fee once per signature, and once for an ID. Offline, --minimum-fees or else the

@@ -40,7 +40,8 @@ type paymentFlags struct {
 	wait         tracking.WaitFlags
 	signOnlyPath string
 	// sequence is empty, a number or "next".
-	sequence string
+	sequence    string
+	skipHistory bool
 }
 
 // AddChannelFlag adds --channel.
@@ -126,6 +127,7 @@ func newPaymentCommand(app *console.Application, summary string, options *paymen
 	options.wait.AddFlags(command)
 	addValidityFlag(command, &options.Request.Validity)
 	addSignOnlyFlag(command, &options.signOnlyPath)
+	AddHistoryFlag(command, &options.skipHistory)
 	AddMaxFeeMultipleFlag(command, &options.Request.MaxFeeMultiple)
 	command.Flags().StringVar(&options.sequence, "sequence", "",
 		"account sequence `NUMBER`, or next, which implies --wait=saved: the payment executes only after the sender's lower numbers")
@@ -158,11 +160,21 @@ func (f *PaymentArguments) parseArguments(arguments []string) error {
 }
 
 func runPayment(ctx context.Context, app *console.Application, options *paymentFlags) error {
-	ledger, err := OpenPayingLedger(ctx, app, options.LedgerID, options.Request.Denom)
-	if err != nil {
-		return err
+	isPaidOnce := options.Request.ID != "" && options.signOnlyPath == ""
+	runQuery := func(query func(ctx context.Context) error) error {
+		if !isPaidOnce {
+			return query(ctx)
+		}
+		return awaitQuery(ctx, app, &options.wait, query)
 	}
-	if err := options.checkZeroFee(ctx, ledger); err != nil {
+	var ledger *client.Ledger
+	err := runQuery(func(ctx context.Context) (err error) {
+		if ledger, err = OpenPayingLedger(ctx, app, options.LedgerID, options.Request.Denom); err != nil {
+			return err
+		}
+		return options.checkZeroFee(ctx, ledger)
+	})
+	if err != nil {
 		return err
 	}
 	signer, err := options.key.LoadSigner()
@@ -170,7 +182,11 @@ func runPayment(ctx context.Context, app *console.Application, options *paymentF
 		return err
 	}
 	if options.sequence != "" {
-		sequence, err := resolveSequence(ctx, ledger, console.GetPublicKey(signer).Address(), options.sequence)
+		var sequence uint64
+		err := runQuery(func(ctx context.Context) (err error) {
+			sequence, err = resolveSequence(ctx, ledger, console.GetPublicKey(signer).Address(), options.sequence)
+			return err
+		})
 		if err != nil {
 			return err
 		}
@@ -187,11 +203,17 @@ func runPayment(ctx context.Context, app *console.Application, options *paymentF
 	if _, err := protocol.ParseAddress("receiver", SelectDestination(ledger, options.kind).ID(), request.Receiver); err != nil {
 		return err
 	}
-	if request.ID != "" && options.signOnlyPath == "" {
+	if isPaidOnce {
 		return payOnce(ctx, app, ledger, signer, request, options)
 	}
+	lookup := newPaymentLookup(app, ledger, signer, request.ID, options.skipHistory)
+	if request.ID != "" {
+		if err := checkUnusedID(ctx, lookup); err != nil {
+			return err
+		}
+	}
 	if options.isWholeBalance {
-		if request, err = resolveWholeBalance(ctx, app, ledger, console.GetPublicKey(signer).Address(), request); err != nil {
+		if request, err = resolveWholeBalance(ctx, app, ledger, lookup, request); err != nil {
 			return err
 		}
 	}
@@ -217,9 +239,6 @@ func SelectDestination(source *client.Ledger, kind protocol.OperationKind) *clie
 func signPayment(
 	ctx context.Context, ledger *client.Ledger, signer crypto.Signer, request client.TransferRequest,
 ) (protocol.SignedTransaction, error) {
-	if err := CheckPayoutSpelling(ctx, ledger, console.GetPublicKey(signer).Address(), request.ID); err != nil {
-		return nil, err
-	}
 	transaction, err := ledger.BuildPayment(ctx, request)
 	if err != nil {
 		return nil, err
@@ -264,6 +283,24 @@ func (f *PaymentArguments) CheckFee(minimumFee protocol.Amount) error {
 			minimumFee, f.Request.Denom)
 	}
 	return nil
+}
+
+// awaitQuery repeats query through outages, within --wait-timeout.
+func awaitQuery(ctx context.Context, app *console.Application, wait *tracking.WaitFlags, query func(ctx context.Context) error) error {
+	return wait.RunWithTimeout(ctx, func(ctx context.Context) error {
+		return RetryOutages(ctx, tracking.NewRetryPrinter(&app.Printer), func() error { return query(ctx) })
+	})
+}
+
+// AwaitPayingLedger is OpenPayingLedger for a command that waits through outages.
+func AwaitPayingLedger(
+	ctx context.Context, app *console.Application, wait *tracking.WaitFlags, ledgerID, denom string,
+) (ledger *client.Ledger, err error) {
+	err = awaitQuery(ctx, app, wait, func(ctx context.Context) (err error) {
+		ledger, err = OpenPayingLedger(ctx, app, ledgerID, denom)
+		return err
+	})
+	return ledger, err
 }
 
 // OpenPayingLedger chooses by denom rather than by the receiver's prefix, so that an address of the

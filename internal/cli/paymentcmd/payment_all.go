@@ -2,10 +2,10 @@ package paymentcmd
 
 import (
 	"context"
-	"slices"
 
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/cli/console"
+	"github.com/proofrelay/proofrelay/internal/sdk/paytext"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -18,9 +18,9 @@ const wholeBalanceAmount = "all"
 // resolveWholeBalance returns request with the amount that "all" stands for. It fixes the fee of a new payment, because a
 // later estimate could exceed what is left.
 func resolveWholeBalance(
-	ctx context.Context, app *console.Application, ledger *client.Ledger, sender protocol.Address, request client.TransferRequest,
+	ctx context.Context, app *console.Application, ledger *client.Ledger, lookup *PaymentLookup, request client.TransferRequest,
 ) (client.TransferRequest, error) {
-	balances, err := ledger.GetBalances(ctx, sender)
+	balances, err := ledger.GetBalances(ctx, lookup.Sender)
 	if err != nil {
 		return request, err
 	}
@@ -28,12 +28,12 @@ func resolveWholeBalance(
 	if request.ID != "" {
 		getLowestFee = ledger.GetPaymentFee
 		// The lookup follows the balance, so it finds every payment that the balance reflects.
-		results, err := FindSpellings(ctx, ledger, sender, request.ID)
-		if err != nil {
-			return request, err
-		}
-		if index := slices.IndexFunc(results, PaymentResult.IsUsed); index >= 0 {
-			return adoptAmount(request, results[index].Status), nil
+		switch result := lookup.FindResult(ctx, nil); result.State {
+		case paytext.StateUnknown:
+			return request, result.Err
+		case paytext.StateOpen:
+		default:
+			return adoptAmount(request, result.Status), nil
 		}
 	}
 	fee := request.Fee

@@ -7,21 +7,17 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
-	"unicode"
 
 	"github.com/spf13/cobra"
 
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/cli/console"
 	"github.com/proofrelay/proofrelay/internal/cli/tracking"
-	"github.com/proofrelay/proofrelay/internal/payoutfile"
-	"github.com/proofrelay/proofrelay/internal/poll"
+	"github.com/proofrelay/proofrelay/internal/sdk/payloop"
+	"github.com/proofrelay/proofrelay/internal/sdk/paytext"
+	"github.com/proofrelay/proofrelay/internal/sdk/txstatus"
 	"github.com/proofrelay/proofrelay/protocol"
 )
-
-// The value of --id is exact, whereas payout pays a row under the normalized spelling of its id. So that a row which
-// is retyped here cannot be paid twice, the commands look up both spellings, and cancel uses both.
 
 // AddIDFlag adds --id, the identifier from which a payment ID is derived.
 func AddIDFlag(command *cobra.Command, identifier *string, usage string) {
@@ -31,15 +27,10 @@ func AddIDFlag(command *cobra.Command, identifier *string, usage string) {
 // CheckIdentifier refuses to sign for an identifier with an invisible first or last character, unless isConfirmed. A script
 // that reads a file with CRLF line endings or a byte order mark would otherwise pay, or cancel, another ID than it shows.
 func CheckIdentifier(identifier string, isConfirmed bool) error {
-	trimmed := strings.TrimFunc(identifier, func(character rune) bool {
-		return unicode.In(character, unicode.White_Space, unicode.Cc, unicode.Cf)
-	})
-	if trimmed == identifier || isConfirmed {
+	if isConfirmed {
 		return nil
 	}
-	return protocol.Rejectf(protocol.CodeInvalidField, "id", identifier,
-		"begins or ends with a space or an invisible character, and so differs from %s; if this is intended, pass --confirm-unusual",
-		protocol.QuoteText(trimmed))
+	return paytext.CheckVisibleEnds(identifier)
 }
 
 // MatchIdentifier fails unless identifier is empty or id derives from it. A file holds only id, which is a hash.
@@ -49,40 +40,6 @@ func MatchIdentifier(identifier string, id protocol.PaymentID) error {
 	}
 	return protocol.Rejectf(protocol.CodeInvalidField, "id", identifier,
 		"is the payment ID %s, which the file does not have", protocol.DerivePaymentID(identifier))
-}
-
-// listSpellings returns identifier and then, if that differs, its spelling in a payout file.
-func listSpellings(identifier string) []string {
-	return slices.Compact([]string{identifier, cmp.Or(payoutfile.NormalizeID(identifier), identifier)})
-}
-
-// PaymentResult is the status of one payment ID.
-type PaymentResult struct {
-	Ledger     *client.Ledger
-	identifier string
-	Status     *client.Status
-}
-
-// IsUsed reports whether a block has included a transaction with the payment ID.
-func (r PaymentResult) IsUsed() bool { return r.Status.Included.Height != 0 }
-
-// NewUnknownResult returns the result for an identifier about which no endpoint has answered.
-func NewUnknownResult(ledger *client.Ledger, identifier string, cause error) PaymentResult {
-	status := &client.Status{State: client.StateUnknown, PaymentID: protocol.DerivePaymentID(identifier), Cause: cause}
-	return PaymentResult{Ledger: ledger, identifier: identifier, Status: status}
-}
-
-// FindSpellings returns the results of the spellings of identifier, in the order of listSpellings.
-func FindSpellings(ctx context.Context, ledger *client.Ledger, sender protocol.Address, identifier string) ([]PaymentResult, error) {
-	var results []PaymentResult
-	for _, spelling := range listSpellings(identifier) {
-		status, err := ledger.FindPayment(ctx, sender, spelling)
-		if err != nil {
-			return nil, err
-		}
-		results = append(results, PaymentResult{Ledger: ledger, identifier: spelling, Status: status})
-	}
-	return results, nil
 }
 
 // PrintPayment prints result, also after err. It returns err with the exit code of the outcome.
@@ -102,88 +59,138 @@ func PrintPayment(ctx context.Context, app *console.Application, result PaymentR
 func payOnce(
 	ctx context.Context, app *console.Application, ledger *client.Ledger, signer crypto.Signer, request client.TransferRequest, flags *paymentFlags,
 ) error {
-	wait, sender := flags.wait, console.GetPublicKey(signer).Address()
+	lookup := newPaymentLookup(app, ledger, signer, request.ID, flags.skipHistory)
 	result := NewUnknownResult(ledger, request.ID, nil)
 	app.Payment.MarkSubmitted()
-	err := wait.RunWithTimeout(ctx, func(ctx context.Context) (err error) {
+	err := flags.wait.RunWithTimeout(ctx, func(ctx context.Context) error {
 		// Only the inclusion shows which transaction has the ID.
-		options := tracking.NewWaitOptions(&app.Printer, ledger, cmp.Or(wait.Until, client.StateSaved))
-		for {
-			resolved, err := request, error(nil)
+		options := tracking.NewWaitOptions(&app.Printer, ledger, cmp.Or(flags.wait.Until, client.StateSaved))
+		var isPayable bool
+		err := RetryOutages(ctx, options.OnRetry, func() (err error) {
+			resolved := request
 			if flags.isWholeBalance {
-				resolved, err = resolveWholeBalance(ctx, app, ledger, sender, request)
+				resolved, err = resolveWholeBalance(ctx, app, ledger, lookup, request)
 			}
 			if err == nil {
-				resolved.ID, err = selectSpelling(ctx, ledger, sender, resolved)
+				isPayable, err = checkPayable(ctx, lookup, resolved)
 			}
 			if err == nil {
 				request = resolved
-				break
-			}
-			if ctx.Err() == nil || result.Status.Cause == nil {
+			} else if ctx.Err() == nil || result.Status.Cause == nil {
 				result.Status.Cause = err
 			}
-			if !IsOutage(err) || errors.Is(err, client.ErrPaymentUnproven) {
-				return err
-			}
-			options.OnRetry(err)
-			if err := poll.Sleep(ctx, tracking.DisseminationDelay); err != nil {
-				return err
-			}
+			return err
+		})
+		if err != nil {
+			return err
 		}
-		result.identifier = request.ID
+		if !isPayable {
+			return reportUsedID(ctx, lookup, signer, request, options, &result)
+		}
 		PrintFeeNotice(ctx, app, ledger, request.Fee, request.MaxFeeMultiple)
-		result.Status, err = ledger.Pay(ctx, signer, request, options)
-		if flags.isWholeBalance && errors.Is(err, client.ErrPaymentConflict) {
+		result.Status, err = payloop.PayInLoop(ctx, lookup.newLoop(signer), request, options)
+		if flags.isWholeBalance && errors.Is(err, client.ErrPaymentConflict) && result.IsUsed() {
 			// An earlier run's transaction, for another balance, was still pending during the lookup.
 			if request = adoptAmount(request, result.Status); ledger.MatchPayment(result.Status, request) {
-				result.Status, err = ledger.Pay(ctx, signer, request, options)
+				result.Status, err = payloop.PayInLoop(ctx, lookup.newLoop(signer), request, options)
 			}
 		}
+		isEnded := result.Status.State == client.StateCancelled || result.Status.State == client.StateRefunded
+		if isEnded || (errors.Is(err, client.ErrPaymentConflict) && !result.IsUsed()) {
+			return reportUsedID(ctx, lookup, signer, request, options, &result)
+		}
+		result.selectSpelling()
 		return err
 	})
 	if err == nil {
 		err = tracking.CheckOutcome(result.Status)
 	}
-	return PrintPayment(ctx, app, result, wait, err)
+	if result.identifier != request.ID && result.IsUsed() {
+		app.PrintProgress("This transaction has the ID %q, which is how payout and the custody service spell %q.", result.identifier, request.ID)
+	}
+	return PrintPayment(ctx, app, result, flags.wait, err)
 }
 
-// IsOutage reports whether err may end without any action. A ledger that does not accept payment IDs yet is no outage.
-func IsOutage(err error) bool {
-	return errors.Is(err, client.ErrUnavailable) && protocol.GetRejectionCode(err) == ""
-}
-
-// selectSpelling returns the spelling of request.ID that is used, and otherwise the exact one. It refuses a new transfer
-// that the destination would decline. A payment that passes that check and has one spelling needs no lookup.
-func selectSpelling(ctx context.Context, ledger *client.Ledger, sender protocol.Address, request client.TransferRequest) (string, error) {
+// checkPayable reports whether the payment loop can decide request. It cannot if an earlier release has used the ID. checkPayable
+// refuses a new transfer that the destination would decline.
+func checkPayable(ctx context.Context, lookup *PaymentLookup, request client.TransferRequest) (bool, error) {
 	var refusal error
-	if transaction, err := ledger.BuildPayment(ctx, request); err == nil { // Pay reports a failure.
+	if transaction, err := lookup.Ledger.BuildPayment(ctx, request); err == nil { // The loop reports a failure.
 		if transfer, isTransfer := transaction.Operation.(*protocol.Transfer); isTransfer {
-			refusal = ledger.CheckTransfer(ctx, transfer.Payment)
+			refusal = lookup.Ledger.CheckTransfer(ctx, transfer.Payment)
 		}
 	}
-	if refusal == nil && len(listSpellings(request.ID)) == 1 {
-		return request.ID, nil
+	if refusal == nil && len(lookup.findEarlierUses(ctx, false)) == 0 {
+		return true, nil
 	}
-	results, err := FindSpellings(ctx, ledger, sender, request.ID)
-	if index := slices.IndexFunc(results, PaymentResult.IsUsed); index >= 0 {
-		return results[index].identifier, nil
+	switch result := lookup.FindResult(ctx, &request); result.State {
+	case paytext.StateOpen:
+		return true, refusal
+	case paytext.StateUnknown:
+		return false, result.Err
+	default:
+		return false, nil
 	}
-	return request.ID, cmp.Or(err, refusal)
 }
 
-// CheckPayoutSpelling refuses to sign for a later submission if the spelling of identifier in a payout file is used.
-func CheckPayoutSpelling(ctx context.Context, ledger *client.Ledger, sender protocol.Address, identifier string) error {
-	for _, spelling := range listSpellings(identifier)[1:] {
-		status, err := ledger.FindPayment(ctx, sender, spelling)
-		if err != nil {
-			return err
+// reportUsedID sets result to the state of an ID that request can no longer pay, once that has reached options.Until.
+func reportUsedID(
+	ctx context.Context, lookup *PaymentLookup, signer crypto.Signer, request client.TransferRequest, options client.WaitOptions, result *PaymentResult,
+) error {
+	findResult := func() error {
+		*result = lookup.FindResult(ctx, &request)
+		return result.Err
+	}
+	err := RetryOutages(ctx, options.OnRetry, findResult)
+	if result.State == paytext.StatePaid {
+		if result.Ledger != lookup.Ledger || !lookup.Ledger.MatchPayment(result.Status, request) {
+			return fmt.Errorf("%w, on ledger %s", txstatus.NewConflictError(result.Status), result.Ledger.ID())
 		}
-		if status.Included.Height != 0 {
-			return console.NewExitError(console.ExitConflict, fmt.Errorf("payout spells --id %q as %q, which transaction %s has used", identifier, spelling, status.ID))
+		if err = FollowTransfer(ctx, result, options); err == nil && result.Status.State == client.StateRefunded {
+			err = RetryOutages(ctx, options.OnRetry, findResult)
 		}
 	}
-	return nil
+	if result.State == paytext.StateClosing {
+		cancel := client.CancelRequest{ID: request.ID, MaxFeeMultiple: request.MaxFeeMultiple, OnRetry: options.OnRetry}
+		if _, err = payloop.CancelInLoop(ctx, lookup.newLoop(signer), cancel); err == nil || errors.Is(err, client.ErrPaymentConflict) {
+			return reportUsedID(ctx, lookup, signer, request, options, result)
+		}
+	}
+	if result.State == paytext.StateRefunded && result.Ledger == lookup.Ledger && !lookup.Ledger.MatchPayment(result.Status, request) {
+		return txstatus.NewConflictError(result.Status)
+	}
+	return err
+}
+
+// FollowTransfer updates the payment of result until it has reached options.Until.
+func FollowTransfer(ctx context.Context, result *PaymentResult, options client.WaitOptions) error {
+	if txstatus.LimitToState(result.Status, options.Until); result.Status.State.HasReached(options.Until) {
+		return nil
+	}
+	latest, err := result.Ledger.Wait(ctx, client.Reference{ID: result.Status.ID}, options)
+	if latest.Included.Height != 0 {
+		latest.PaymentID, result.Status = result.Status.PaymentID, latest
+	}
+	return err
+}
+
+// checkUnusedID refuses to sign for a later submission if the ID is used in a way that would not stop that transaction.
+func checkUnusedID(ctx context.Context, lookup *PaymentLookup) error {
+	result := lookup.FindResult(ctx, nil)
+	switch {
+	case result.State == paytext.StateUnknown || result.State == paytext.StateReserved:
+		return result.Err
+	case result.State == paytext.StateOpen && result.identifier == lookup.Identifier:
+		return nil
+	case result.IsUsed() && result.Ledger == lookup.Ledger && result.Status.PaymentID == protocol.DerivePaymentID(lookup.Identifier):
+		return nil
+	case result.IsUsed():
+		return console.NewExitError(console.ExitConflict, fmt.Errorf("transaction %s of ledger %s has used --id %q under another spelling, ledger or release",
+			result.Status.ID, result.Ledger.ID(), lookup.Identifier))
+	default:
+		return console.NewExitError(console.ExitConflict, cmp.Or(result.Err,
+			fmt.Errorf("payout or the custody service has reserved --id %q; repeat the command without --sign-only", lookup.Identifier)))
+	}
 }
 
 type cancelFlags struct {
@@ -192,15 +199,7 @@ type cancelFlags struct {
 	key          console.KeyFlags
 	wait         tracking.WaitFlags
 	signOnlyPath string
-}
-
-func (f *cancelFlags) buildRequest(ctx context.Context, ledger *client.Ledger, signer crypto.Signer, spelling string) client.CancelRequest {
-	request := f.request
-	request.ID = spelling
-	if request.FeeDenom == "" {
-		request.FeeDenom = SelectFeeDenom(ctx, ledger, console.GetPublicKey(signer).Address(), protocol.CountMinimumFees(1, true))
-	}
-	return request
+	skipHistory  bool
 }
 
 // AddCancelFlags adds the flags of a cancel transaction: --id, --fee-denom and --fee.
@@ -211,14 +210,16 @@ func AddCancelFlags(command *cobra.Command, identifier, feeDenom, fee *string) {
 	command.Flags().StringVar(fee, "fee", "", "`AMOUNT` of the fee (default: the lowest that the ledger accepts)")
 }
 
-// SelectFeeDenom returns the first denom in which sender can pay feeCount minimum fees. Without one, or in an outage, it
-// returns the ledger's first, and signing then reports the cause.
-func SelectFeeDenom(ctx context.Context, ledger *client.Ledger, sender protocol.Address, feeCount uint64) string {
+// SelectFeeDenom returns the first denom in which sender can pay the estimate for feeCount minimum fees. Without one, or in an
+// outage, it returns the ledger's first, and signing then reports the cause.
+func SelectFeeDenom(ctx context.Context, ledger *client.Ledger, sender protocol.Address, feeCount, maxFeeMultiple uint64) string {
 	balances, _ := ledger.GetBalances(ctx, sender)
 	for _, coin := range balances.Coins {
 		minimumFee, err := ledger.GetMinimumFee(ctx, coin.Denom)
-		if fee, ok := minimumFee.Mul(feeCount); err == nil && ok && fee.Cmp(coin.Amount) <= 0 {
-			return coin.Denom
+		if fee, ok := minimumFee.Mul(feeCount); err == nil && ok {
+			if fee, err = ledger.EstimateFee(ctx, fee, maxFeeMultiple); err == nil && fee.Cmp(coin.Amount) <= 0 {
+				return coin.Denom
+			}
 		}
 	}
 	return GetFirstDenom(ledger)
@@ -252,9 +253,12 @@ func NewCancelCommand(app *console.Application) *cobra.Command {
 			return err
 		}
 		if options.signOnlyPath == "" {
-			return cancelSpellings(ctx, app, ledger, signer, &options)
+			return cancelID(ctx, newPaymentLookup(app, ledger, signer, options.request.ID, options.skipHistory), signer, &options)
 		}
-		transaction, err := ledger.BuildCancel(ctx, options.buildRequest(ctx, ledger, signer, options.request.ID))
+		if options.request.FeeDenom == "" {
+			options.request.FeeDenom = SelectFeeDenom(ctx, ledger, console.GetPublicKey(signer).Address(), protocol.CountMinimumFees(1, true), options.request.MaxFeeMultiple)
+		}
+		transaction, err := ledger.BuildCancel(ctx, options.request)
 		if err != nil {
 			return err
 		}
@@ -262,54 +266,52 @@ func NewCancelCommand(app *console.Application) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		PrintSpellingNotice(app, options.request.ID)
+		printSpellingNotice(app, options.request.ID)
 		return SaveTransaction(app, options.signOnlyPath, ledger, signed)
 	})
 	command.Use += " --id ID --key FILE"
-	command.Long = summary + ".\n\nAn ID belongs to one account on one ledger, so --ledger must be the paying one."
+	command.Long = summary + ".\n\nA cancel stops only a payment from its own ledger, so --ledger must be the paying one."
 	AddCancelFlags(command, &options.request.ID, &options.request.FeeDenom, &options.fee)
 	AddMaxFeeMultipleFlag(command, &options.request.MaxFeeMultiple)
 	AddConfirmUnusualFlag(command, &options.request.ConfirmUnusual)
+	AddHistoryFlag(command, &options.skipHistory)
 	options.key.AddFlags(command)
 	options.wait.AddTimeoutFlag(command)
 	addSignOnlyFlag(command, &options.signOnlyPath)
 	return command
 }
 
-// PrintSpellingNotice is for a transaction file, which can hold only one spelling.
-func PrintSpellingNotice(app *console.Application, identifier string) {
-	if spellings := listSpellings(identifier); len(spellings) > 1 {
-		app.PrintProgress("This transaction has the ID %q. A row of a payout file would have the ID %q.", spellings[0], spellings[1])
+// printSpellingNotice is for a transaction file, which can hold only one spelling.
+func printSpellingNotice(app *console.Application, identifier string) {
+	if normalized := paytext.NormalizeID(identifier); normalized != identifier {
+		app.PrintProgress("This transaction has the ID %q. A row of a payout file would have the ID %q.", identifier, normalized)
 	}
 }
 
-// cancelSpellings prints one result per spelling. It succeeds only if all are cancelled.
-func cancelSpellings(ctx context.Context, app *console.Application, ledger *client.Ledger, signer crypto.Signer, options *cancelFlags) error {
+// cancelID succeeds only if the ID is cancelled in every spelling, and nothing has paid it.
+func cancelID(ctx context.Context, lookup *PaymentLookup, signer crypto.Signer, options *cancelFlags) error {
+	app, request := lookup.App, options.request
 	app.Payment.MarkSubmitted()
-	var results []PaymentResult
-	err := options.wait.RunWithTimeout(ctx, func(ctx context.Context) error {
-		for _, spelling := range listSpellings(options.request.ID) {
-			request := options.buildRequest(ctx, ledger, signer, spelling)
-			request.OnRetry = tracking.NewRetryPrinter(&app.Printer)
-			status, err := ledger.CancelPayment(ctx, signer, request)
-			if results = append(results, PaymentResult{Ledger: ledger, identifier: spelling, Status: status}); err != nil {
-				return err
-			}
+	request.OnRetry = tracking.NewRetryPrinter(&app.Printer)
+	result := NewUnknownResult(lookup.Ledger, request.ID, nil)
+	err := options.wait.RunWithTimeout(ctx, func(ctx context.Context) (err error) {
+		if request.FeeDenom == "" {
+			// Each spelling pays a fee.
+			feeCount := protocol.CountMinimumFees(1, true) * uint64(len(slices.Compact([]string{request.ID, paytext.NormalizeID(request.ID)})))
+			request.FeeDenom = SelectFeeDenom(ctx, lookup.Ledger, lookup.Sender, feeCount, request.MaxFeeMultiple)
 		}
-		return nil
+		if result.Status, err = payloop.CancelInLoop(ctx, lookup.newLoop(signer), request); err != nil && !errors.Is(err, client.ErrPaymentConflict) {
+			return err
+		}
+		return RetryOutages(ctx, request.OnRetry, func() error {
+			result = lookup.FindResult(ctx, nil)
+			return result.Err
+		})
 	})
-	var tooLate error
-	for _, result := range results {
-		// A payment under one spelling outweighs a refund under the other.
-		if result.IsUsed() && result.Status.State != client.StateCancelled && (tooLate == nil || console.GetExitCode(tooLate) == console.ExitRefunded) {
-			tooLate = newTooLateError(result.Status)
-		}
-		err = PrintPayment(ctx, app, result, options.wait, err)
+	if err == nil && result.State != paytext.StateCancelled {
+		err = newTooLateError(result.Status)
 	}
-	if err != nil && console.GetExitCode(tooLate) == console.ExitRefunded {
-		return err // The other spelling may still be paid.
-	}
-	return errors.Join(tooLate, err)
+	return PrintPayment(ctx, app, result, options.wait, err)
 }
 
 // newTooLateError returns the error of a cancel whose ID payment has used.
@@ -324,7 +326,7 @@ func newTooLateError(payment *client.Status) error {
 func CheckResult(transaction *protocol.Transaction, status *client.Status, err error) error {
 	isCancel := transaction != nil && transaction.Operation.Kind() == protocol.OperationCancelPayment
 	switch {
-	case isCancel && errors.Is(err, client.ErrPaymentConflict):
+	case isCancel && errors.Is(err, client.ErrPaymentConflict) && status.Included.Height != 0:
 		return newTooLateError(status)
 	case err != nil:
 		return err

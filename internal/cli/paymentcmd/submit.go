@@ -43,7 +43,7 @@ func NewSubmitCommand(app *console.Application) *cobra.Command {
 			}
 			if !transaction.PaymentID.IsZero() {
 				// A file that was built offline may be too early. After any other failure, the submission is still safe.
-				if err := ledger.CheckPaymentIDs(command.Context()); protocol.GetRejectionCode(err) == protocol.CodeUpgradePending {
+				if err := wait.RunWithTimeout(command.Context(), ledger.CheckPaymentIDs); protocol.GetRejectionCode(err) == protocol.CodeUpgradePending {
 					return errors.Join(err, tracking.PrintTransaction(command.Context(), app, ledger, newSignedReport(arguments[0], &transaction, signed)))
 				}
 			}
@@ -127,12 +127,14 @@ func submitTransaction(
 		return fmt.Errorf("print the reference before the submission: %w", err)
 	}
 	app.Payment.MarkSubmitted()
+	transaction, _ := ledger.DecodeReference(reference) // The submission reports a wrong ledger or network.
 	var status *client.Status
 	if wait.Until == "" {
 		status, err = submitOnce(ctx, ledger, signed)
 	} else {
 		err = wait.RunWithTimeout(ctx, func(ctx context.Context) (err error) {
 			status, err = ledger.SubmitAndWait(ctx, signed, tracking.NewWaitOptions(&app.Printer, ledger, wait.Until))
+			status, err = ResolveSignedStatus(ctx, ledger, transaction, status, err)
 			return err
 		})
 	}
@@ -140,7 +142,6 @@ func submitTransaction(
 	defer cancel()
 	result := tracking.QueryTransactionReport(ctx, ledger, cmp.Or(status, &client.Status{ID: reference.ID, State: client.StateUnknown}))
 	result.SetReference(reference)
-	transaction, _ := ledger.DecodeReference(reference) // The submission has reported a wrong ledger or network.
 	if err = CheckResult(transaction, status, err); console.GetExitCode(err) == console.ExitRejected {
 		result.State = "rejected"
 		result.Detail = "the validators refused it; a refusal is not final before valid_until_height"

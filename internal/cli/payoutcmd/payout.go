@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -16,9 +15,9 @@ import (
 	"github.com/proofrelay/proofrelay/internal/cli/console"
 	"github.com/proofrelay/proofrelay/internal/cli/paymentcmd"
 	"github.com/proofrelay/proofrelay/internal/cli/tracking"
-	"github.com/proofrelay/proofrelay/internal/fileio/durablefile"
 	"github.com/proofrelay/proofrelay/internal/migrate"
 	"github.com/proofrelay/proofrelay/internal/payoutfile"
+	"github.com/proofrelay/proofrelay/internal/sdk/paytext"
 	"github.com/proofrelay/proofrelay/payout"
 	"github.com/proofrelay/proofrelay/payout/store"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -53,7 +52,7 @@ func NewPayoutCommand(app *console.Application) *cobra.Command {
 	options.key.AddFlags(command)
 	options.wait.AddTimeoutFlag(command)
 	app.AddLedgerFlag(command, &options.ledgerID,
-		"`ID` of the paying ledger (default: the ledger that has the first row's denom; a key that pays from both may need it)")
+		"`ID` of the paying ledger (default: the ledger that has the first row's denom)")
 	paymentcmd.AddConfirmUnusualFlag(command, &options.ConfirmUnusual)
 	paymentcmd.AddMaxFeeMultipleFlag(command, &options.MaxFeeMultiple)
 	flags := command.Flags()
@@ -66,43 +65,19 @@ func NewPayoutCommand(app *console.Application) *cobra.Command {
 		"pay a new id although a payment with an unknown id has its receiver, denom and amount")
 	flags.Uint64Var(&options.FirstHeight, "first-height", 0,
 		"on an upgraded network, `HEIGHT` below which no earlier release paid an id of this file that the store lacks")
-	flags.Func("history", "`MODE`: recover (the default) searches an upgraded network for payments of earlier releases; ignore may pay those again",
-		func(text string) error {
-			mode := console.NormalizeName(text)
-			if !slices.Contains([]string{"check", "recover", "ignore"}, mode) {
-				return errors.New("expected recover or ignore")
-			}
-			options.SkipHistory = mode == "ignore"
-			return nil
-		})
+	paymentcmd.AddHistoryFlag(command, &options.SkipHistory)
 	return command
 }
 
-// createStateDirectory returns the directory of the default stores of a network.
-func createStateDirectory(networkID protocol.Hash) (string, error) {
-	directory := os.Getenv("XDG_STATE_HOME")
-	if !filepath.IsAbs(directory) {
-		home, err := os.UserHomeDir()
-		if err != nil {
-			return "", err
-		}
-		directory = filepath.Join(home, ".local", "state")
-	}
-	directory = filepath.Join(directory, "proofrelay", "payout", networkID.String())
-	return directory, durablefile.CreateDirectory(directory, 0o700)
-}
-
 // openStore opens the file of --store or the default one, whose name does not depend on the CSV file.
-func openStore(app *console.Application, options *payoutFlags) (*store.File, error) {
-	directory, err := createStateDirectory(options.Ledger.Identity().NetworkID)
+func openStore(options *payoutFlags) (*store.File, error) {
+	directory, err := payoutfile.CreateStateDirectory(options.Ledger.Identity().NetworkID)
 	switch {
 	case err == nil:
 		options.stateDirectory = directory
 		options.storePath = cmp.Or(options.storePath, filepath.Join(directory, options.formatSender()+".db"))
 	case options.storePath == "":
 		return nil, fmt.Errorf("create the default store: %w; pass --store", err)
-	default:
-		app.PrintProgress("Without a state directory, this run does not see what the key's other runs have signed: %v", err)
 	}
 	return store.OpenFile(options.storePath)
 }
@@ -111,25 +86,20 @@ func (f *payoutFlags) formatSender() string {
 	return protocol.FormatAddress(f.Ledger.ID(), console.GetPublicKey(f.Signer).Address())
 }
 
-func newHistoryPrinter(app *console.Application, ledger *client.Ledger) func(height, lastHeight uint64) {
-	return func(height, lastHeight uint64) {
-		app.PrintProgress("Searching for payments of earlier releases: block %d of %d on %s", height, lastHeight, ledger.ID())
-	}
-}
-
 // openPayer imports the journals, and records the rows of listing. If it refuses those, it returns the payer too.
 func openPayer(app *console.Application, listing payoutfile.Listing, options *payoutFlags) (*payout.Payer, error) {
-	ids, err := migrate.LoadDistinctIDs(options.Store, payoutfile.NormalizeID)
+	ids, err := migrate.LoadDistinctIDs(options.Store, paytext.NormalizeID)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", options.storePath, err)
 	}
 	options.NormalizeID, options.ListPaymentIDs, listing.NormalizeID = ids.NormalizeID, ids.ListPaymentIDs, ids.NormalizeID
-	options.OnHistory = newHistoryPrinter(app, options.Ledger)
+	options.OnHistory = paymentcmd.NewHistoryPrinter(app, options.Ledger)
 	options.OnLongSearch = func(rowCount, paymentCount int) {
 		app.PrintProgress("Comparing %d new ids with %d payments of earlier releases that the store lacks. To avoid this, first run "+
 			"their files again, or pass --first-height.", rowCount, paymentCount)
 	}
-	options.CheckUnpaid = newOtherLedgerGuard(app, options, listing.Withdrawals[0].Denom).checkEntries
+	guard := &otherLedgerGuard{app: app, flags: options, firstDenom: listing.Withdrawals[0].Denom}
+	options.BothLedgers, options.CheckUnpaid, options.PrepareOtherSearch = true, guard.checkEntries, guard.prepareSearch
 	payer, err := payout.Open(options.Options)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", options.storePath, err)
@@ -164,6 +134,8 @@ func addPayoutHint(err error) error {
 	switch {
 	case errors.Is(err, payout.ErrUnattributedPayment):
 		return fmt.Errorf("%w; restore its original id, or pass --allow-repeats if it is a new payment", err)
+	case errors.Is(err, payout.ErrReservedID):
+		return fmt.Errorf("%w; run the file that pays it from there again, or run proofrelay cancel with that --ledger", err)
 	case errors.Is(err, payout.ErrReusedID):
 		return fmt.Errorf("%w; restore or remove the row, or give it a new id if it is a new payment", err)
 	case errors.Is(err, client.ErrHistoryPruned):
@@ -202,17 +174,17 @@ func runPayout(ctx context.Context, app *console.Application, path string, optio
 	if err != nil {
 		return err
 	}
-	withdrawals, err := payoutfile.ReadWithdrawals(path, network, options.isVerbatim)
+	withdrawals, err := payoutfile.ReadWithdrawals(path, network, options.isVerbatim, options.ConfirmUnusual)
 	if err != nil {
 		return err
 	}
-	if options.Ledger, err = paymentcmd.OpenPayingLedger(ctx, app, options.ledgerID, withdrawals[0].Denom); err != nil {
+	if options.Ledger, err = paymentcmd.AwaitPayingLedger(ctx, app, &options.wait, options.ledgerID, withdrawals[0].Denom); err != nil {
 		return err
 	}
 	if options.Signer, err = options.key.LoadSigner(); err != nil {
 		return err
 	}
-	file, err := openStore(app, options)
+	file, err := openStore(options)
 	if err != nil {
 		return err
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/cli/paymentcmd"
 	"github.com/proofrelay/proofrelay/internal/cli/tracking"
 	"github.com/proofrelay/proofrelay/internal/fileio/durablefile"
+	"github.com/proofrelay/proofrelay/internal/sdk/paytext"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -124,8 +125,15 @@ func verifyProofFile(app *console.Application, path, identifier string) error {
 	}
 	var provenID protocol.PaymentID
 	if transfer, ok := result.(*verificationReport); ok {
-		provenID, transfer.Identifier = transfer.status.PaymentID, identifier
-		err = tracking.CheckOutcome(transfer.status)
+		provenID = transfer.status.PaymentID
+		if normalized := paytext.NormalizeID(identifier); normalized != identifier && provenID == protocol.DerivePaymentID(normalized) {
+			app.PrintProgress("The proof has the ID %q, which is how payout and the custody service spell %q.", normalized, identifier)
+			identifier = normalized
+		}
+		transfer.Identifier, err = identifier, tracking.CheckOutcome(transfer.status)
+		if paytext.NewUse(paytext.Slot{}, transfer.status, nil).Kind == paytext.UseClaim {
+			err = console.NewExitError(console.ExitUndetermined, errors.New("the transaction only reserves its payment ID, and proves no payment"))
+		}
 	}
 	if mismatch := paymentcmd.MatchIdentifier(identifier, provenID); mismatch != nil {
 		return console.NewExitError(console.ExitInvalidProof, mismatch)

@@ -175,6 +175,10 @@ func showTransaction(ctx context.Context, app *console.Application, reference cl
 	if search.ledger != nil {
 		transaction, _ = search.ledger.DecodeReference(reference) // The query has reported a wrong network.
 	}
+	err = options.wait.RunWithTimeout(ctx, func(ctx context.Context) (resolveErr error) {
+		status, resolveErr = paymentcmd.ResolveSignedStatus(ctx, search.ledger, transaction, status, err)
+		return resolveErr
+	})
 	err = paymentcmd.CheckResult(transaction, status, err)
 	if err == nil && options.proofPath != "" && status.Included.Height == 0 {
 		err = console.NewExitError(console.ExitUnavailable, errors.New("a pending transaction has no proof yet; add --wait"))

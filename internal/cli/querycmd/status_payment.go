@@ -3,7 +3,7 @@ package querycmd
 import (
 	"cmp"
 	"context"
-	"slices"
+	"errors"
 
 	"github.com/spf13/cobra"
 
@@ -14,6 +14,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/cli/tracking"
 	"github.com/proofrelay/proofrelay/internal/keyfile"
 	"github.com/proofrelay/proofrelay/internal/poll"
+	"github.com/proofrelay/proofrelay/internal/sdk/paytext"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -22,6 +23,7 @@ type paymentSelector struct {
 	identifier string
 	// One of these names the sender.
 	addressText, keyPath, accountPath string
+	skipHistory                       bool
 }
 
 func (s *paymentSelector) addFlags(command *cobra.Command) {
@@ -29,44 +31,49 @@ func (s *paymentSelector) addFlags(command *cobra.Command) {
 	command.Flags().StringVar(&s.addressText, "sender", "", "`ADDRESS` that paid --id; its prefix selects the ledger")
 	command.Flags().StringVar(&s.keyPath, "key", "", "key `FILE` that paid --id; it needs no passphrase")
 	command.Flags().StringVar(&s.accountPath, "account", "", "`FILE` of the k-of-n account that paid --id")
+	paymentcmd.AddHistoryFlag(command, &s.skipHistory)
 	command.MarkFlagsMutuallyExclusive("sender", "key", "account")
 }
 
 func (s *paymentSelector) isSet() bool { return *s != paymentSelector{} }
 
-// openSender returns the ledgers on which to look for the payment. A key has an account on both.
-func openSender(app *console.Application, options *statusFlags) (ledgers []*client.Ledger, sender protocol.Address, err error) {
+// openLookup returns the lookup of --id, and whether the paying ledger is known. A key has an account on both.
+func openLookup(app *console.Application, options *statusFlags) (_ *paymentcmd.PaymentLookup, hasLedger bool, err error) {
 	selector, ledgerID := &options.payment, console.NormalizeName(options.ledgerID)
+	lookup := &paymentcmd.PaymentLookup{App: app, Identifier: selector.identifier, SkipHistory: selector.skipHistory}
 	switch {
 	case selector.addressText != "" && ledgerID != "":
-		sender, err = protocol.ParseAddress("sender", ledgerID, selector.addressText)
+		lookup.Sender, err = protocol.ParseAddress("sender", ledgerID, selector.addressText)
 	case selector.addressText != "":
-		ledgerID, sender, err = protocol.ParseAnyAddress("sender", selector.addressText)
+		ledgerID, lookup.Sender, err = protocol.ParseAnyAddress("sender", selector.addressText)
 	case selector.keyPath != "":
 		var publicKey protocol.PublicKey
 		publicKey, err = keyfile.ReadPublicKey(selector.keyPath)
-		sender = publicKey.Address()
+		lookup.Sender, lookup.PublicKey = publicKey.Address(), &publicKey
 	default:
 		var account *protocol.MultisigAccount
 		account, err = multisigcmd.LoadMultisigAccount(selector.accountPath)
-		sender = account.Address()
+		lookup.Sender, lookup.IsShared = account.Address(), true
+	}
+	if err == nil {
+		_, err = client.DerivePaymentID(selector.identifier)
 	}
 	if err != nil {
-		return nil, sender, err
+		return nil, false, err
 	}
 	if ledgerID != "" {
-		ledger, err := app.OpenLedger(ledgerID)
-		return []*client.Ledger{ledger}, sender, err
+		lookup.Ledger, err = app.OpenLedger(ledgerID)
+		return lookup, true, err
 	}
 	sdk, err := app.OpenClient()
 	if err != nil {
-		return nil, sender, err
+		return nil, false, err
 	}
-	return new(sdk.Ledgers())[:], sender, nil
+	lookup.Ledger = sdk.Ledgers()[0]
+	return lookup, false, nil
 }
 
-// showPayment prints each transaction that used the ID, under either spelling and on either ledger. The first decides
-// the exit code, and is the subject of --wait and --proof.
+// showPayment prints the transaction that decides the state of the ID, whichever spelling, ledger or release has made it.
 func showPayment(ctx context.Context, app *console.Application, arguments []string, options *statusFlags) error {
 	selector := &options.payment
 	if len(arguments) > 0 || options.validUntilHeight != 0 || selector.identifier == "" ||
@@ -74,22 +81,24 @@ func showPayment(ctx context.Context, app *console.Application, arguments []stri
 		return console.NewUsageError("--id needs --sender, --key or --account, and replaces the argument and --valid-until")
 	}
 	app.Payment.MarkSubmitted()
-	ledgers, sender, err := openSender(app, options)
+	lookup, hasLedger, err := openLookup(app, options)
 	if err = cmp.Or(err, console.CheckAbsent("proof", options.proofPath)); err != nil {
 		return err
 	}
 	var results []paymentcmd.PaymentResult
 	err = options.wait.RunWithTimeout(ctx, func(ctx context.Context) (err error) {
-		results, err = followPayment(ctx, app, ledgers, sender, options)
+		results, err = followPayment(ctx, lookup, hasLedger, options.wait.Until)
 		return err
 	})
-	if len(results) == 0 {
-		results = []paymentcmd.PaymentResult{paymentcmd.NewUnknownResult(ledgers[0], selector.identifier, err)}
-	}
 	first := results[0]
 	if err == nil && options.proofPath != "" && first.IsUsed() {
 		var proof *client.Proof
-		if proof, err = first.Ledger.GetPaymentProof(ctx, sender, first.Status.PaymentID); err == nil {
+		if first.Status.PaymentID.IsZero() {
+			proof, err = first.Ledger.GetProof(ctx, client.Reference{ID: first.Status.ID})
+		} else {
+			proof, err = first.Ledger.GetPaymentProof(ctx, lookup.Sender, first.Status.PaymentID)
+		}
+		if err == nil {
 			err = writeProofFile(app, options.proofPath, proof.Encode())
 		}
 	}
@@ -100,53 +109,29 @@ func showPayment(ctx context.Context, app *console.Application, arguments []stri
 	return err
 }
 
-func followPayment(
-	ctx context.Context, app *console.Application, ledgers []*client.Ledger, sender protocol.Address, options *statusFlags,
-) ([]paymentcmd.PaymentResult, error) {
-	until := options.wait.Until
-	results, err := findOnLedgers(ctx, ledgers, sender, options.payment.identifier)
-	for until != "" && (len(results) == 0 || !results[0].IsUsed()) {
-		if err != nil && !paymentcmd.IsOutage(err) {
-			return results, err
+// followPayment returns at least one result.
+func followPayment(ctx context.Context, lookup *paymentcmd.PaymentLookup, hasLedger bool, until client.State) ([]paymentcmd.PaymentResult, error) {
+	for {
+		var results []paymentcmd.PaymentResult
+		if hasLedger {
+			results = append(results, lookup.FindResult(ctx, nil))
+		} else {
+			results = lookup.FindOnEitherLedger(ctx)
 		}
-		if err := poll.Sleep(ctx, min(tracking.DisseminationDelay, ledgers[0].Schedule().BlockInterval)); err != nil {
-			return results, err
+		first := &results[0]
+		switch {
+		case until == "" || (first.IsUsed() && endsWait(first.Status, until)):
+			return results, first.Err
+		case first.IsUsed():
+			err := paymentcmd.FollowTransfer(ctx, first, tracking.NewWaitOptions(&lookup.App.Printer, first.Ledger, until))
+			if err != nil || first.Status.State != client.StateRefunded {
+				return results, err
+			}
+		case first.State != paytext.StateClosing && first.Err != nil && !paymentcmd.IsOutage(first.Err):
+			return results, first.Err
 		}
-		results, err = findOnLedgers(ctx, ledgers, sender, options.payment.identifier)
-	}
-	if until == "" || endsWait(results[0].Status, until) {
-		return results, err
-	}
-	first := &results[0]
-	latest, err := first.Ledger.Wait(ctx, client.Reference{ID: first.Status.ID}, tracking.NewWaitOptions(&app.Printer, first.Ledger, until))
-	if latest.Included.Height != 0 {
-		latest.PaymentID = first.Status.PaymentID
-		first.Status = latest
-	}
-	return results, err
-}
-
-// findOnLedgers returns the used spellings of identifier. If there are none, it returns the exact one on each ledger.
-func findOnLedgers(ctx context.Context, ledgers []*client.Ledger, sender protocol.Address, identifier string) ([]paymentcmd.PaymentResult, error) {
-	var used, unused []paymentcmd.PaymentResult
-	var failure, inactiveErr error
-	for _, ledger := range ledgers {
-		switch results, err := paymentcmd.FindSpellings(ctx, ledger, sender, identifier); {
-		case protocol.GetRejectionCode(err) == protocol.CodeUpgradePending: // Such a ledger has used no ID.
-			inactiveErr = err
-		case err != nil:
-			failure = err
-		default:
-			unused = append(unused, results[0])
-			used = append(used, slices.DeleteFunc(results, func(result paymentcmd.PaymentResult) bool { return !result.IsUsed() })...)
+		if err := poll.Sleep(ctx, min(tracking.DisseminationDelay, lookup.Ledger.Schedule().BlockInterval)); err != nil {
+			return results, errors.Join(err, first.Err)
 		}
-	}
-	switch {
-	case len(used) > 0:
-		return used, nil
-	case failure != nil || len(unused) == 0:
-		return nil, cmp.Or(failure, inactiveErr)
-	default:
-		return unused, nil
 	}
 }

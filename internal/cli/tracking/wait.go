@@ -33,6 +33,8 @@ var waitTargets = map[string]client.State{
 type WaitFlags struct {
 	Until   client.State // empty if the command does not wait
 	timeout time.Duration
+	// deadline is set by the first wait, so that all waits of a command share timeout.
+	deadline time.Time
 }
 
 // AddFlags adds --wait and --wait-timeout.
@@ -55,12 +57,15 @@ func (f *WaitFlags) AddTimeoutFlag(command *cobra.Command) {
 		"stop waiting after this long, with exit code 4 (default: no limit)")
 }
 
-// RunWithTimeout calls wait with a context that ends after --wait-timeout.
+// RunWithTimeout calls wait with a context that ends --wait-timeout after the first call.
 func (f *WaitFlags) RunWithTimeout(ctx context.Context, wait func(context.Context) error) error {
 	if f.timeout == 0 {
 		return wait(ctx)
 	}
-	ctx, cancel := context.WithTimeout(ctx, f.timeout)
+	if f.deadline.IsZero() {
+		f.deadline = time.Now().Add(f.timeout)
+	}
+	ctx, cancel := context.WithDeadline(ctx, f.deadline)
 	defer cancel()
 	err := wait(ctx)
 	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {

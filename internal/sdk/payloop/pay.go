@@ -45,15 +45,27 @@ type PayAllOptions struct {
 // *protocol.Rejection, ErrPaymentUnproven, ErrHistoryPruned, and those of CheckPaymentIDs and of ctx. After them, a
 // transaction with this ID may have executed or still execute, so repeat the call with the same ID or call CancelPayment.
 func Pay(ctx context.Context, submitter *txwait.Submitter, signer crypto.Signer, request txbuild.TransferRequest, options txwait.WaitOptions) (*txstatus.Status, error) {
-	return NewPaymentLoop(submitter, signer).completeOne(ctx, newPayment(submitter.Ledger, request), options)
+	return PayInLoop(ctx, NewPaymentLoop(submitter, signer), request, options)
 }
 
 // CancelPayment uses request.ID for a transaction that pays nobody, unless a payment uses it first. It returns the
-// status of whichever did: StateCancelled, or else the current state of the payment. Its errors are those of Pay,
-// except ErrPaymentConflict.
+// status of whichever did: StateCancelled, or else the current state of the payment. If request.ID is not in its normalized
+// spelling, it cancels that spelling too, for a second fee. Its errors are those of Pay, but it has ErrPaymentConflict only in the
+// cases that PaymentRequest.ExactID describes.
 func CancelPayment(ctx context.Context, submitter *txwait.Submitter, signer crypto.Signer, request txbuild.CancelRequest) (*txstatus.Status, error) {
-	status, err := NewPaymentLoop(submitter, signer).completeOne(ctx, newCancel(submitter.Ledger, request), txwait.WaitOptions{Until: txstatus.StateSaved, OnRetry: request.OnRetry})
-	if errors.Is(err, sdkerr.ErrPaymentConflict) {
+	return CancelInLoop(ctx, NewPaymentLoop(submitter, signer), request)
+}
+
+// PayInLoop is Pay with the Resolver of loop.
+func PayInLoop(ctx context.Context, loop *PaymentLoop, request txbuild.TransferRequest, options txwait.WaitOptions) (*txstatus.Status, error) {
+	return loop.completeOne(ctx, newPayment(loop.ledger, request), options)
+}
+
+// CancelInLoop is CancelPayment with the Resolver of loop.
+func CancelInLoop(ctx context.Context, loop *PaymentLoop, request txbuild.CancelRequest) (*txstatus.Status, error) {
+	cancel := newCancel(loop.ledger, request)
+	status, err := loop.completeOne(ctx, cancel, txwait.WaitOptions{Until: txstatus.StateSaved, OnRetry: request.OnRetry})
+	if errors.Is(err, sdkerr.ErrPaymentConflict) && cancel.failure == nil {
 		err = nil
 	}
 	return status, err
@@ -87,24 +99,41 @@ type payment struct {
 	build func(ctx context.Context) (*protocol.Transaction, error)
 	// signed is the latest transaction, or nil.
 	signed protocol.SignedTransaction
+	// text is nil if the request has ExactID.
+	text *textProgress
+	// feeDenoms is set if the loop selects the denom of the fee.
+	feeDenoms *feeDenoms
 }
 
 func newPayment(l *chain.Ledger, request txbuild.TransferRequest) *payment {
 	id, idErr := txstatus.DerivePaymentID(request.ID)
 	content, err := txbuild.DescribeRequest(l, request)
-	return &payment{
+	p := &payment{
 		paymentProgress: paymentProgress{
 			content: content, hasFixedFee: !request.Fee.IsZero(), hasFixedTimeout: request.TimeoutHeight != 0,
 			status: &txstatus.Status{State: txstatus.StateUnknown, PaymentID: id}, failure: errors.Join(idErr, err),
 		},
-		id:    id,
-		build: func(ctx context.Context) (*protocol.Transaction, error) { return txbuild.BuildPayment(ctx, l, request) },
+		id: id,
 	}
+	if !request.ExactID {
+		p.text = &textProgress{
+			text: request.ID, identifier: request.ID, request: &request,
+			cancel: txbuild.CancelRequest{FeeDenom: request.Denom, MaxFeeMultiple: request.MaxFeeMultiple},
+		}
+	}
+	p.build = func(ctx context.Context) (*protocol.Transaction, error) {
+		selected := request
+		if p.text != nil {
+			selected.ID = p.text.identifier
+		}
+		return txbuild.BuildPayment(ctx, l, selected)
+	}
+	return p
 }
 
 func newCancel(l *chain.Ledger, request txbuild.CancelRequest) *payment {
 	id, err := txstatus.DerivePaymentID(request.ID)
-	return &payment{
+	p := &payment{
 		paymentProgress: paymentProgress{
 			content: protocol.GetPaymentContent(new(protocol.CancelPayment)), hasFixedFee: !request.Fee.IsZero(),
 			status: &txstatus.Status{State: txstatus.StateUnknown, PaymentID: id}, failure: err,
@@ -112,6 +141,10 @@ func newCancel(l *chain.Ledger, request txbuild.CancelRequest) *payment {
 		id:    id,
 		build: func(ctx context.Context) (*protocol.Transaction, error) { return txbuild.BuildCancel(ctx, l, request) },
 	}
+	if !request.ExactID {
+		p.text = &textProgress{text: request.ID, cancel: request}
+	}
+	return p
 }
 
 func listResults(payments []*payment, until txstatus.State) []PaymentResult {
@@ -119,8 +152,8 @@ func listResults(payments []*payment, until txstatus.State) []PaymentResult {
 	for index, p := range payments {
 		step, err := p.decideStep(0, until)
 		status := new(*p.status)
-		if txstatus.LimitToState(status, until); sdkerr.IsUnprovenUse(err) {
-			// The transaction that this call signed has lost, and the winner is not known.
+		if txstatus.LimitToState(status, until); sdkerr.IsUnprovenUse(err) || (step == stepResolve && p.isUsed()) {
+			// The transaction that this call signed has lost, and the result for its text is not known.
 			status = &txstatus.Status{State: txstatus.StateUnknown, PaymentID: p.id, Cause: err}
 		}
 		results[index] = PaymentResult{Status: status, IsDone: step == stepFinish, Err: err}

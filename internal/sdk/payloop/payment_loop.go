@@ -4,11 +4,15 @@ import (
 	"cmp"
 	"context"
 	"crypto"
+	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"slices"
+	"time"
 
 	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/internal/sdk/chain"
+	"github.com/proofrelay/proofrelay/internal/sdk/paytext"
 	"github.com/proofrelay/proofrelay/internal/sdk/remote"
 	"github.com/proofrelay/proofrelay/internal/sdk/sdkerr"
 	"github.com/proofrelay/proofrelay/internal/sdk/txbuild"
@@ -27,6 +31,11 @@ import (
 const (
 	// paymentsPerRequest is how many transactions are signed and then submitted together.
 	paymentsPerRequest = 2048
+	// An external signer first gets firstExternalRequestSize, and then as many as it signs in targetSigningTime. However slow it
+	// is, transactions are thus submitted long before they expire.
+	firstExternalRequestSize = 8
+	maxRequestGrowth         = 16
+	targetSigningTime        = time.Second
 	// maxBlindPayments is how many new payments are submitted without a lookup. More are often a repeated file, and
 	// endpoints throttle the sender of many rejected transactions.
 	maxBlindPayments = 64
@@ -36,6 +45,10 @@ const (
 type PaymentLoop struct {
 	// OnSigned is that of PayAllOptions.
 	OnSigned func(ctx context.Context, indexes []int, transactions []protocol.SignedTransaction) error
+	// OnPrepared is OnSigned for the claims and cancels that a request needs if its ID has several payment IDs.
+	OnPrepared func(ctx context.Context, indexes []int, transactions []protocol.SignedTransaction) error
+	// Resolver is set by this module's own programs. Others leave it nil.
+	Resolver *Resolver
 
 	ledger    *chain.Ledger
 	submitter *txwait.Submitter
@@ -89,10 +102,13 @@ func (loop *PaymentLoop) completeOne(ctx context.Context, single *payment, optio
 // completeAll runs rounds until all payments are done. waitOptions apply if there is only one.
 func (loop *PaymentLoop) completeAll(ctx context.Context, payments []*payment, options PayAllOptions, waitOptions txwait.WaitOptions) error {
 	var backoff endpoints.Backoff
+	if err := loop.bindPayments(payments); err != nil {
+		return err
+	}
 	for len(loop.selectPayments(payments, options.Until, stepFinish)) < len(payments) {
 		var err error
-		if len(payments) == 1 && len(loop.selectPayments(payments, options.Until, stepSign, stepSubmit)) == 1 {
-			err = loop.runPushedRound(ctx, payments, waitOptions)
+		if len(payments) == 1 {
+			err = loop.runSingleRound(ctx, payments, waitOptions)
 		} else {
 			err = loop.runRound(ctx, payments, options.Until)
 		}
@@ -125,15 +141,34 @@ func (loop *PaymentLoop) selectPayments(payments []*payment, until txstatus.Stat
 	return indexes
 }
 
+// runSingleRound is runRound for one payment.
+func (loop *PaymentLoop) runSingleRound(ctx context.Context, payments []*payment, options txwait.WaitOptions) error {
+	if err := loop.resolvePayments(ctx, payments); err != nil {
+		return err
+	}
+	switch step, _ := payments[0].decideStep(loop.ledger.GetKnownHeight(), options.Until); step {
+	case stepSign, stepSubmit:
+		return loop.runPushedRound(ctx, payments, options)
+	case stepResolve:
+		return loop.waitForNextBlock(ctx, payments)
+	default:
+		return loop.runRound(ctx, payments, options.Until)
+	}
+}
+
 // runPushedRound follows one transaction of the only payment to its end.
 func (loop *PaymentLoop) runPushedRound(ctx context.Context, payments []*payment, options txwait.WaitOptions) error {
 	single := payments[0]
 	if err := loop.signPayments(ctx, payments, loop.selectPayments(payments, options.Until, stepSign)); err != nil || single.signed == nil {
 		return err
 	}
+	if err := loop.confirmSelections(ctx, payments, []int{0}); err != nil || !single.isSubmittable() {
+		return err
+	}
 	if report := options.OnProgress; report != nil {
 		options.OnProgress = func(status *txstatus.Status) {
-			if status.State != txstatus.StateNotIncluded { // The payment continues with another transaction.
+			// Otherwise the payment continues with another transaction.
+			if status.State != txstatus.StateNotIncluded && (single.text == nil || single.text.isConclusive(status)) {
 				report(status)
 			}
 		}
@@ -157,6 +192,10 @@ func (loop *PaymentLoop) runPushedRound(ctx context.Context, payments []*payment
 	return nil
 }
 
+func (p *payment) isSubmittable() bool {
+	return p.signed != nil && p.failure == nil && !p.isUsed() && !p.needsResolution()
+}
+
 func (p *payment) discardTransaction() {
 	p.signed = nil
 	p.validUntilHeight, p.submitHeight = 0, 0
@@ -165,8 +204,15 @@ func (p *payment) discardTransaction() {
 
 // runRound continues after an outage of the submissions, since an overloaded ledger still answers about earlier ones.
 func (loop *PaymentLoop) runRound(ctx context.Context, payments []*payment, until txstatus.State) error {
+	if err := loop.bindPayments(payments); err != nil {
+		return err
+	}
+	resolveErr := loop.resolvePayments(ctx, payments)
+	if resolveErr != nil && (!isRoundOutage(resolveErr) || protocol.GetRejectionCode(resolveErr) == protocol.CodeUpgradePending) {
+		return resolveErr
+	}
 	isNew := func(p *payment) bool {
-		return p.signed == nil && !p.isUsed() && p.status.UnusedHeight == 0 && p.failure == nil
+		return p.signed == nil && !p.isUsed() && p.status.UnusedHeight == 0 && p.failure == nil && !p.needsResolution()
 	}
 	needsEarlyLookup := func(p *payment) bool { return isNew(p) && p.rejection != nil }
 	if unchecked := filterPayments(payments, isNew); len(unchecked) > maxBlindPayments || slices.ContainsFunc(unchecked, needsEarlyLookup) {
@@ -175,16 +221,17 @@ func (loop *PaymentLoop) runRound(ctx context.Context, payments []*payment, unti
 			return err
 		}
 	}
-	outage := loop.submitPayments(ctx, payments, until)
+	outage := cmp.Or(loop.submitPayments(ctx, payments, until), resolveErr)
 	if outage != nil && (!isRoundOutage(outage) || protocol.GetRejectionCode(outage) == protocol.CodeUpgradePending) {
 		return outage
 	}
 	unfinished := loop.selectPayments(payments, until, stepSign, stepSubmit, stepFind)
 	transfers := loop.selectPayments(payments, until, stepRefresh)
-	if len(unfinished)+len(transfers) == 0 {
+	unresolved := loop.selectPayments(payments, until, stepResolve)
+	if len(unfinished)+len(transfers)+len(unresolved) == 0 {
 		return outage
 	}
-	blockErr := loop.waitForNextBlock(ctx, pickPayments(payments, slices.Concat(unfinished, transfers)))
+	blockErr := loop.waitForNextBlock(ctx, pickPayments(payments, slices.Concat(unfinished, transfers, unresolved)))
 	findErr := loop.findPayments(ctx, pickPayments(payments, unfinished))
 	refreshErr := loop.refreshPayments(ctx, pickPayments(payments, transfers))
 	for _, err := range []error{blockErr, findErr, refreshErr} {
@@ -212,7 +259,19 @@ func pickPayments(payments []*payment, indexes []int) []*payment {
 func (loop *PaymentLoop) waitForNextBlock(ctx context.Context, payments []*payment) error {
 	source, destination := loop.ledger, loop.ledger.Counterparty()
 	knownHeights := make(map[*chain.Ledger]uint64)
+	awaitBlock := func(awaited *chain.Ledger, height uint64) {
+		if lowest, isAwaited := knownHeights[awaited]; !isAwaited || height < lowest {
+			knownHeights[awaited] = height
+		}
+	}
 	for _, p := range payments {
+		if p.needsResolution() {
+			awaitBlock(source, cmp.Or(p.text.lookupHeight, source.Tracker.GetVerifiedHeight()))
+			if loop.Resolver.Scope == paytext.ScopeExclusive {
+				awaitBlock(destination, cmp.Or(p.text.otherLookupHeight, destination.Tracker.GetVerifiedHeight()))
+			}
+			continue
+		}
 		awaited, height := source, max(p.submitHeight, p.status.UnusedHeight)
 		if p.status.State == txstatus.StateSaved && !p.status.Refundable {
 			awaited, height = destination, p.status.DestinationHeight
@@ -220,9 +279,7 @@ func (loop *PaymentLoop) waitForNextBlock(ctx context.Context, payments []*payme
 		if height == 0 || (p.isUsed() && awaited == source) {
 			height = awaited.Tracker.GetVerifiedHeight()
 		}
-		if lowest, isAwaited := knownHeights[awaited]; !isAwaited || height < lowest {
-			knownHeights[awaited] = height
-		}
+		awaitBlock(awaited, height)
 	}
 	waitCtx, cancel := context.WithTimeout(ctx, 2*max(source.Schedule().BlockInterval, destination.Schedule().BlockInterval)+waitrule.OverdueDelay)
 	defer cancel()
@@ -247,12 +304,24 @@ func (loop *PaymentLoop) submitPayments(ctx context.Context, payments []*payment
 		_, isFound := slices.BinarySearch(unsigned, index)
 		return isFound
 	}
-	for indexes := range slices.Chunk(loop.selectPayments(payments, until, stepSign, stepSubmit), paymentsPerRequest) {
+	requestSize := paymentsPerRequest
+	if _, isInMemory := loop.signer.(ed25519.PrivateKey); !isInMemory {
+		requestSize = firstExternalRequestSize
+	}
+	for due := loop.selectPayments(payments, until, stepSign, stepSubmit); len(due) > 0; {
+		indexes := due[:min(requestSize, len(due))]
+		due = due[len(indexes):]
+		startTime := time.Now()
 		signErr := loop.signPayments(ctx, payments, slices.DeleteFunc(slices.Clone(indexes), func(index int) bool { return !isUnsigned(index) }))
 		if signErr != nil && !isRoundOutage(signErr) {
 			return signErr
 		}
-		submitted := filterPayments(pickPayments(payments, indexes), func(p *payment) bool { return p.signed != nil })
+		requestSize = resizeRequest(len(indexes), time.Since(startTime))
+		confirmErr := loop.confirmSelections(ctx, payments, indexes)
+		if confirmErr != nil && !isRoundOutage(confirmErr) {
+			return confirmErr
+		}
+		submitted := filterPayments(pickPayments(payments, indexes), (*payment).isSubmittable)
 		transactions := make([]protocol.SignedTransaction, len(submitted))
 		for index, p := range submitted {
 			transactions[index] = p.signed
@@ -265,11 +334,16 @@ func (loop *PaymentLoop) submitPayments(ctx context.Context, payments []*payment
 				overloadCount++
 			}
 		}
-		if err = cmp.Or(err, signErr); err != nil || 2*overloadCount > len(rejections) {
+		if err = cmp.Or(err, signErr, confirmErr); err != nil || 2*overloadCount > len(rejections) {
 			return err
 		}
 	}
 	return nil
+}
+
+// resizeRequest returns the size of the next request, after signing size transactions has taken signingTime.
+func resizeRequest(size int, signingTime time.Duration) int {
+	return max(min(int(time.Duration(size)*targetSigningTime/max(signingTime, 1)), maxRequestGrowth*size, paymentsPerRequest), 1)
 }
 
 func (loop *PaymentLoop) recordSubmission(p *payment, rejection error) {
@@ -309,6 +383,11 @@ func (loop *PaymentLoop) signPayments(ctx context.Context, payments []*payment, 
 	return cmp.Or(loop.signBuilt(ctx, payments, builtIndexes, built), outage)
 }
 
+// Refusals is an error with which OnSigned refuses only the transactions of some requests, by their index, as a signer can.
+type Refusals map[int]error
+
+func (r Refusals) Error() string { return fmt.Sprintf("%d transactions are refused", len(r)) }
+
 // signBuilt gives the payments at indexes their signed transactions, or the signer's refusal as their rejection.
 func (loop *PaymentLoop) signBuilt(ctx context.Context, payments []*payment, indexes []int, built []*protocol.Transaction) error {
 	signed, refusals, err := txbuild.SignTransactions(ctx, loop.signer, built)
@@ -325,8 +404,15 @@ func (loop *PaymentLoop) signBuilt(ctx context.Context, payments []*payment, ind
 		}
 	}
 	if loop.OnSigned != nil && len(accepted) > 0 {
-		if err := loop.OnSigned(ctx, acceptedIndexes, accepted); err != nil {
+		err := loop.OnSigned(ctx, acceptedIndexes, accepted)
+		vetoes, isPartial := errors.AsType[Refusals](err)
+		if err != nil && !isPartial {
 			return err
+		}
+		for position, index := range indexes {
+			if veto := vetoes[index]; veto != nil {
+				refusals[position], payments[index].rejection, payments[index].rejectionHeight = veto, veto, loop.ledger.GetKnownHeight()
+			}
 		}
 	}
 	for position, index := range indexes {
@@ -343,15 +429,11 @@ func isRoundOutage(err error) bool {
 }
 
 func (loop *PaymentLoop) findPayments(ctx context.Context, payments []*payment) error {
-	publicKey, err := protocol.GetSignerKey(loop.signer)
-	if err != nil {
-		return err
-	}
 	ids := make([]protocol.PaymentID, len(payments))
 	for index, p := range payments {
 		ids[index] = p.id
 	}
-	findings, err := txquery.SearchPayments(ctx, loop.ledger, publicKey.Address(), ids)
+	findings, err := txquery.SearchPayments(ctx, loop.ledger, loop.Resolver.Sender, ids)
 	for _, p := range payments {
 		switch finding := findings[p.id]; {
 		case finding.Failure != nil:

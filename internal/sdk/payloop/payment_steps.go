@@ -10,8 +10,8 @@ import (
 
 // This file has the decisions of the payment loop, as pure functions. They keep two invariants.
 //
-//   - Every transaction of a payment has the same payment ID, so signing and submitting again are always safe. No
-//     decision to do either needs evidence.
+//   - A payment changes its payment ID only once a claim has used the previous one, so signing and submitting again are
+//     always safe.
 //   - A payment ends only on evidence: the proof of the transaction that used its ID or, after a rejection, a quorum's
 //     attestation that the ID is still unused.
 
@@ -30,6 +30,8 @@ const (
 	stepFind
 	// stepRefresh queries the outcome of the transfer that used the ID.
 	stepRefresh
+	// stepResolve looks up all slots of the request's text, and submits the claims or cancels that it needs.
+	stepResolve
 	stepFinish
 )
 
@@ -54,6 +56,14 @@ type paymentProgress struct {
 }
 
 func (p *paymentProgress) isUsed() bool { return p.status.Included.Height != 0 }
+
+// decideStep is that of paymentProgress, unless the text of p needs a resolution.
+func (p *payment) decideStep(tipHeight uint64, until txstatus.State) (paymentStep, error) {
+	if p.needsResolution() {
+		return stepResolve, nil
+	}
+	return p.paymentProgress.decideStep(tipHeight, until)
+}
 
 // decideStep returns the next step at tipHeight and, with stepFinish, the payment's error.
 func (p *paymentProgress) decideStep(tipHeight uint64, until txstatus.State) (paymentStep, error) {

@@ -1,6 +1,7 @@
 package payloop
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/proofrelay/proofrelay/internal/sdk/chain"
@@ -30,10 +31,18 @@ func unwrapPayments(tracked []TrackedPayment) []*payment {
 	return payments
 }
 
-// SubmitTracked signs and submits those of payments that are due, and waits for no block. It looks nothing up, so the caller
-// should know that most IDs are unused. RunTrackedRound repeats whatever fails.
+// SubmitTracked signs and submits those of payments that are due, and waits for no block. It looks up only texts with several
+// slots, so the caller should know that most IDs are unused. RunTrackedRound repeats whatever fails.
 func (loop *PaymentLoop) SubmitTracked(ctx context.Context, payments []TrackedPayment) error {
-	return loop.submitPayments(ctx, unwrapPayments(payments), txstatus.StateSaved)
+	unwrapped := unwrapPayments(payments)
+	if err := loop.bindPayments(unwrapped); err != nil {
+		return err
+	}
+	outage := loop.resolvePayments(ctx, unwrapped)
+	if outage != nil && !isRoundOutage(outage) {
+		return outage
+	}
+	return cmp.Or(loop.submitPayments(ctx, unwrapped, txstatus.StateSaved), outage)
 }
 
 // RunTrackedRound is RunRound for payments.

@@ -199,6 +199,15 @@ func GetPaymentFee(ctx context.Context, l *chain.Ledger, denom string) (protocol
 	return multiplyFee(denom, minimumFee, protocol.CountMinimumFees(1, true))
 }
 
+// GetDefaultPaymentFee returns the fee with which a single key's payment with an ID, or its cancel, is signed by default now.
+func GetDefaultPaymentFee(ctx context.Context, l *chain.Ledger, denom string, maxFeeMultiple uint64) (protocol.Amount, error) {
+	lowestFee, err := GetPaymentFee(ctx, l, denom)
+	if err != nil {
+		return lowestFee, err
+	}
+	return l.EstimateFee(ctx, lowestFee, maxFeeMultiple)
+}
+
 // getSigningFee is GetMinimumFee at the tip for which request is signed. Retired keys can forge that tip, and any
 // relayer can collect the fee, so only a confirmed tip raises the default fee above the last known minimum.
 func getSigningFee(ctx context.Context, l *chain.Ledger, request *PaymentRequest) (protocol.Amount, error) {
@@ -220,6 +229,8 @@ func getSigningFee(ctx context.Context, l *chain.Ledger, request *PaymentRequest
 type CancelRequest struct {
 	// ID is the PaymentRequest.ID to cancel.
 	ID string
+	// ExactID is that of PaymentRequest.
+	ExactID bool
 	// FeeDenom may be any denom of the ledger.
 	FeeDenom string
 	// Fee is paid only if the cancel uses the ID. Zero selects the result of GetPaymentFee, times that of

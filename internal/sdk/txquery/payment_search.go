@@ -36,16 +36,6 @@ const (
 	maxAnswerUses = 48 << 10
 )
 
-// FindPayment is FindPayments for one identifier, as in PaymentRequest.ID.
-func FindPayment(ctx context.Context, l *chain.Ledger, sender protocol.Address, identifier string) (*txstatus.Status, error) {
-	id, err := txstatus.DerivePaymentID(identifier)
-	if err != nil {
-		return nil, err
-	}
-	statuses, err := FindPayments(ctx, l, sender, []protocol.PaymentID{id})
-	return statuses[0], err
-}
-
 // FindPayments returns, for each of any number of ids, the proven status of the one transaction of sender that used
 // it. If none has, the status is in StateUnknown, and its UnusedHeight is at least every height that the client has
 // verified before the call. A transaction that is already signed may still use such an ID, so only CancelPayment rules
