@@ -61,7 +61,7 @@ type Anchor struct {
 
 // GetLastOldHeight returns the highest height before the accumulator. Until then nodes could delete the last copy of a block.
 func (a *Anchor) GetLastOldHeight() uint64 {
-	if a.Accumulator.LeafCount == 0 {
+	if a.Accumulator.FirstHeight == 0 {
 		return math.MaxUint64
 	}
 	return a.Accumulator.FirstHeight - 1
@@ -69,6 +69,14 @@ func (a *Anchor) GetLastOldHeight() uint64 {
 
 // IsBeforeAccumulator reports whether height is at most GetLastOldHeight.
 func (a *Anchor) IsBeforeAccumulator(height uint64) bool { return height <= a.GetLastOldHeight() }
+
+// checkReached returns ErrUnavailable if height is above the anchor.
+func (a *Anchor) checkReached(height uint64) error {
+	if height > a.Header.Height() {
+		return fmt.Errorf("%w height %d yet: the verified header has height %d", ErrUnavailable, height, a.Header.Height())
+	}
+	return nil
+}
 
 // getLastInlineHeight is layout.GetLastInlineHeight, at most the anchor's height.
 func (a *Anchor) getLastInlineHeight() uint64 {
@@ -82,7 +90,9 @@ func BuildAnchor(readEntry func(key []byte) (header *lightclient.Header, value [
 		return nil, fmt.Errorf("read the block accumulator: %w", err)
 	}
 	anchor := &Anchor{Header: header}
-	if encodedAccumulator == nil {
+	if encodedAccumulator == nil && header.Height() == 1 {
+		return buildFirstAnchor(header, readEntry)
+	} else if encodedAccumulator == nil {
 		return anchor, nil
 	}
 	if anchor.Accumulator, err = protocol.DecodeBlockAccumulator(encodedAccumulator); err != nil || anchor.Accumulator.FirstHeight == 1 {
@@ -94,6 +104,23 @@ func BuildAnchor(readEntry func(key []byte) (header *lightclient.Header, value [
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read the history seal: %w", err)
+	}
+	return anchor, nil
+}
+
+// buildFirstAnchor returns the anchor of height 1, whose state has no accumulator at any protocol version.
+func buildFirstAnchor(header *lightclient.Header, readEntry func(key []byte) (*lightclient.Header, []byte, error)) (*Anchor, error) {
+	var active protocol.Upgrade
+	_, encoded, err := readEntry(protocol.BuildVersionKey())
+	if err == nil {
+		active, err = protocol.DecodeUpgrade(encoded)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read the protocol version: %w", err)
+	}
+	anchor := &Anchor{Header: header}
+	if active.Version >= protocol.Version4 && active.ActivationHeight == 1 {
+		anchor.Accumulator = protocol.NewBlockAccumulator(1)
 	}
 	return anchor, nil
 }

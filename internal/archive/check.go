@@ -1,9 +1,12 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
+	"math"
 
 	"github.com/proofrelay/proofrelay/internal/archive/layout"
 	"github.com/proofrelay/proofrelay/internal/eventlog"
@@ -26,8 +29,8 @@ type Check struct {
 type CheckReport struct {
 	Heights    eventlog.HeightRange
 	BlockCount uint64
-	// OldGaps are the heights before the accumulator that the copy does not claim to have. Earlier releases pruned history,
-	// so no copy of them may exist.
+	// OldGaps are the heights before the accumulator and below the copy's end that it does not claim to have. Earlier releases
+	// pruned history, so no copy of them may exist.
 	OldGaps eventlog.Ranges
 	// UnprovenBatchNames are the well-formed copied batches that no settlement in Heights proves.
 	UnprovenBatchNames []string
@@ -56,8 +59,12 @@ func (r *CheckReport) recordFault(err error) error {
 	return err
 }
 
-// Run returns an error only if it cannot tell what is wrong with a file, as when Subject does not answer.
+// Run returns an error only if it cannot tell what is wrong with a file, as when Subject does not answer or is still
+// being converted.
 func (c Check) Run(ctx context.Context) (*CheckReport, error) {
+	if err := c.Anchor.checkReached(c.Heights.Last); err != nil {
+		return nil, err
+	}
 	report := &CheckReport{Heights: eventlog.HeightRange{First: max(c.Heights.First, 1), Last: c.Heights.Last}}
 	everything := layout.Heights{{First: 1, Last: c.Anchor.Header.Height()}}
 	manifest, err := ReadManifest(ctx, c.Subject, c.Options.Identity)
@@ -71,11 +78,16 @@ func (c Check) Run(ctx context.Context) (*CheckReport, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	claimed := eventlog.Ranges(manifest.Blocks)
-	if c.Heights.Last == 0 && len(claimed) > 0 {
-		report.Heights.Last = min(claimed[len(claimed)-1].Last, c.Anchor.Header.Height())
+	if err := CheckConversion(manifest, eventlog.HeightRange{First: report.Heights.First, Last: cmp.Or(c.Heights.Last, math.MaxInt64)}); err != nil {
+		return nil, fmt.Errorf("%s: %w", c.Subject, err)
 	}
-	oldHeights := eventlog.HeightRange{First: report.Heights.First, Last: min(report.Heights.Last, c.Anchor.GetLastOldHeight())}
+	claimed := eventlog.Ranges(manifest.Blocks)
+	var lastClaimedHeight uint64
+	if len(claimed) > 0 {
+		lastClaimedHeight = claimed[len(claimed)-1].Last
+	}
+	report.Heights.Last = cmp.Or(c.Heights.Last, min(lastClaimedHeight, c.Anchor.Header.Height()))
+	oldHeights := eventlog.HeightRange{First: report.Heights.First, Last: min(report.Heights.Last, lastClaimedHeight, c.Anchor.GetLastOldHeight())}
 	report.OldGaps = claimed.Complement(oldHeights)
 	options := c.Options
 	options.Sources, options.ProofSources = []Source{c.Subject}, append([]Source{c.Subject}, c.Options.Sources...)
@@ -86,7 +98,7 @@ func (c Check) Run(ctx context.Context) (*CheckReport, error) {
 	expected := report.OldGaps.Complement(report.Heights)
 	// A node that restores from this copy needs the commit of each block, whatever the manifest lists.
 	signedApart := eventlog.HeightRange{First: c.Anchor.getLastInlineHeight() + 1, Last: report.Heights.Last}
-	commits := eventlog.Ranges(manifest.Commits).Merge(claimed.Intersect(signedApart)).Intersect(report.Heights)
+	commits := eventlog.Ranges(manifest.Commits).Merge(expected.Intersect(signedApart)).Intersect(report.Heights)
 	var doneCount uint64
 	advance := func(heightCount uint64) {
 		if doneCount += heightCount; c.ReportProgress != nil {
@@ -118,6 +130,24 @@ func (c Check) Run(ctx context.Context) (*CheckReport, error) {
 	}
 	return report, nil // Only a node with all sealed blocks can have the tree.
 }
+
+// CheckConversion returns ErrUnavailable if manifest is still converting any of heights. Its Blocks then do not show which
+// of them exist.
+func CheckConversion(manifest *layout.Manifest, heights eventlog.HeightRange) error {
+	if converting := eventlog.Ranges(manifest.Converting).Intersect(heights); len(converting) > 0 {
+		return convertingError(converting)
+	}
+	return nil
+}
+
+type convertingError eventlog.Ranges
+
+func (e convertingError) Error() string {
+	return fmt.Sprintf("the node is still converting heights %s from the format of an earlier release; retry once %s lists none under \"converting\"",
+		eventlog.Ranges(e), layout.ManifestName)
+}
+
+func (convertingError) Unwrap() error { return ErrUnavailable }
 
 var errNoSealIndex = errors.New("the archive has no index of the seal")
 

@@ -2,6 +2,7 @@ package archive_test
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"slices"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/archive/archivetest"
 	"github.com/proofrelay/proofrelay/internal/archive/layout"
 	"github.com/proofrelay/proofrelay/internal/eventlog"
+	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -184,4 +186,63 @@ func TestCheckNamesMissingAndDamagedCopiedBatches(t *testing.T) {
 	}
 	require.Equal(t, names, listFaults(t, h.newCheck(mirror, store)))
 	require.Equal(t, []string{layout.CopiedBatchListName}, listFaults(t, h.newCheck(replaceFile(store, layout.CopiedBatchListName, nil))))
+}
+
+// replaceManifest returns source with a changed manifest.
+func (h history) replaceManifest(t *testing.T, source archive.Source, change func(*layout.Manifest)) archive.Source {
+	manifest, err := archive.ReadManifest(t.Context(), source, h.Identity)
+	require.NoError(t, err)
+	change(manifest)
+	encoded, err := json.Marshal(manifest)
+	require.NoError(t, err)
+	return replaceFile(source, layout.ManifestName, encoded)
+}
+
+// A periodic copy gets the manifest of a node that has lost its history, and keeps the earlier segments.
+func TestCheckNamesCommitsOfHeightsThatTheManifestOmits(t *testing.T) {
+	h := buildHistory(archivetest.Options{ActivationHeight: 1}, testBlockCount)
+	mirror := h.replaceManifest(t, h.buildStore(t, allHeights), func(manifest *layout.Manifest) {
+		manifest.Blocks[0].First, manifest.Commits[0].First = 200, 200
+	})
+	require.Empty(t, listFaults(t, h.newCheck(mirror)))
+	name := layout.Commits.FormatSegmentName(1, layout.SealedSuffix)
+	require.Equal(t, []string{name}, listFaults(t, h.newCheck(replaceFile(mirror, name, nil))))
+}
+
+func TestCheckTakesNoHeightAboveTheCopyForAnOldGap(t *testing.T) {
+	for _, activationHeight := range []uint64{0, 40} {
+		h := buildHistory(archivetest.Options{ActivationHeight: activationHeight}, 50)
+		check := h.newCheck(h.buildStore(t, eventlog.HeightRange{First: 1, Last: 20}), h.buildStore(t, eventlog.HeightRange{First: 1, Last: 50}))
+		check.Heights.Last = 30
+		require.Equal(t, []string{layout.Blocks.FormatSegmentName(1, layout.PartialSuffix)}, listFaults(t, check))
+		check.Heights.Last = 1000
+		_, err := check.Run(t.Context())
+		require.ErrorIs(t, err, archive.ErrUnavailable)
+	}
+}
+
+func TestFirstBlockOfVersion4IsNotBeforeTheAccumulator(t *testing.T) {
+	h := buildHistory(archivetest.Options{ActivationHeight: 1}, 1)
+	for _, version := range []protocol.Version{protocol.Version3, protocol.Version4} {
+		anchor, err := archive.BuildAnchor(func(key []byte) (*lightclient.Header, []byte, error) {
+			if slices.Equal(key, protocol.BuildVersionKey()) {
+				return h.Anchor.Header, protocol.AppendUpgrade(nil, protocol.Upgrade{Version: version, ActivationHeight: 1}), nil
+			}
+			return h.Anchor.Header, nil, nil
+		})
+		require.NoError(t, err)
+		require.Equal(t, version < protocol.Version4, anchor.IsBeforeAccumulator(1))
+	}
+}
+
+func TestCheckRefusesAnArchiveThatIsStillConverting(t *testing.T) {
+	h := buildHistory(archivetest.Options{ActivationHeight: 40}, 50)
+	store := h.buildStore(t, eventlog.HeightRange{First: 21, Last: 50})
+	store.DeclareConverting(eventlog.Ranges{{First: 1, Last: 30}})
+	check := h.newCheck(store)
+	_, err := check.Run(t.Context())
+	require.ErrorIs(t, err, archive.ErrUnavailable)
+	require.ErrorContains(t, err, "still converting heights 1 to 30")
+	check.Heights.First = 31
+	require.Empty(t, listFaults(t, check))
 }

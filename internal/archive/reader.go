@@ -104,13 +104,14 @@ type segmentScan struct {
 }
 
 func (r *Reader) scan(ctx context.Context, query query, heights eventlog.HeightRange, visit func(*Block) error) error {
-	switch anchorHeight := query.anchor.Header.Height(); {
+	switch {
 	case heights.IsEmpty():
 		return nil
 	case heights.First == 0:
 		return errors.New("the first height is 0, but the first block has height 1")
-	case heights.Last > anchorHeight:
-		return fmt.Errorf("%w height %d yet: the verified header has height %d", ErrUnavailable, heights.Last, anchorHeight)
+	}
+	if err := query.anchor.checkReached(heights.Last); err != nil {
+		return err
 	}
 	var workers sync.WaitGroup
 	defer workers.Wait()

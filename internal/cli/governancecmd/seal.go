@@ -47,7 +47,11 @@ func computeSeal(ctx context.Context, app *console.Application, ledger *client.L
 	if err != nil {
 		return seal, fmt.Errorf("%s: %w", source, err)
 	}
-	sealed := eventlog.Ranges(manifest.Blocks).Intersect(eventlog.HeightRange{First: 1, Last: min(anchor.GetLastOldHeight(), anchor.Header.Height())})
+	oldHeights := eventlog.HeightRange{First: 1, Last: min(anchor.GetLastOldHeight(), anchor.Header.Height())}
+	if err := archive.CheckConversion(manifest, oldHeights); err != nil {
+		return seal, console.NewExitError(console.ExitUnavailable, fmt.Errorf("%s: %w", source, err))
+	}
+	sealed := eventlog.Ranges(manifest.Blocks).Intersect(oldHeights)
 	if len(sealed) == 0 || anchor.Accumulator.LeafCount == 0 {
 		return seal, protocol.Rejectf(protocol.CodeInvalidField, "archive", source.String(), "has no block of %s before the block accumulator", ledger.ID())
 	}
