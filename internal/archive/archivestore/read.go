@@ -14,9 +14,12 @@ import (
 // GetRanges returns exactly the heights whose blocks are stored.
 func (s *Store) GetRanges() eventlog.Ranges { return s.blocks.getRanges() }
 
+// GetLastInlineHeight returns the last height before protocol version 4. It is the highest integer until SetFirstHeight.
+func (s *Store) GetLastInlineHeight() uint64 { return layout.GetLastInlineHeight(s.firstHeight.Load()) }
+
 // GetSignedRanges returns the heights of GetRanges that also have a commit.
 func (s *Store) GetSignedRanges() eventlog.Ranges {
-	inline := eventlog.HeightRange{First: 1, Last: layout.GetLastInlineHeight(s.firstHeight.Load())}
+	inline := eventlog.HeightRange{First: 1, Last: s.GetLastInlineHeight()}
 	return s.GetRanges().Overlap(s.commits.getRanges().Union(inline))
 }
 
@@ -108,7 +111,7 @@ func (s *Store) GetHeader(height uint64) (*lightclient.Header, error) {
 func (s *Store) GetSignedHeader(height uint64) ([]byte, error) {
 	getHead := s.commits.readHead
 	// After the loss of the manifest, the first height is unknown until SetFirstHeight.
-	if height <= layout.GetLastInlineHeight(s.firstHeight.Load()) && !s.commits.getRanges().Contains(height) {
+	if height <= s.GetLastInlineHeight() && !s.commits.getRanges().Contains(height) {
 		getHead = s.GetHead
 	}
 	head, err := getHead(height)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"maps"
 	"math/rand/v2"
@@ -16,7 +15,6 @@ import (
 	"github.com/proofrelay/proofrelay/internal/archive/layout"
 	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/poll"
-	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // A scrub uses at most a hundredth of the time. At a low load it reads five years of history in a month.
@@ -134,94 +132,4 @@ func (s *Store) removeUnreadable(ctx context.Context, series *series, height uin
 	}
 	defer s.heads.Clear() // Another release may compress the replacement differently.
 	return damaged, cmp.Or(series.removeRecords(damaged), s.syncFiles())
-}
-
-// Fill copies the blocks and commits of heights that the store lacks, as far as a source of reader claims to have them.
-// It continues after a block that none serves, and then returns archive.ErrUnavailable, as it does if anything is still
-// missing. reader needs CheckCommit. What Fill has added is durable when it returns.
-func (s *Store) Fill(ctx context.Context, reader *archive.Reader, anchor *archive.Anchor, heights eventlog.HeightRange) error {
-	return s.fillHeights(ctx, reader, anchor, heights, false)
-}
-
-// FillBeyondClaims is Fill that then also asks for the heights that no source claims. A periodic copy takes over the
-// manifest of a node that has lost its history, and keeps that history's segments.
-func (s *Store) FillBeyondClaims(ctx context.Context, reader *archive.Reader, anchor *archive.Anchor, heights eventlog.HeightRange) error {
-	return s.fillHeights(ctx, reader, anchor, heights, true)
-}
-
-func (s *Store) fillHeights(ctx context.Context, reader *archive.Reader, anchor *archive.Anchor, heights eventlog.HeightRange, triesUnclaimed bool) error {
-	if firstHeight := anchor.Accumulator.FirstHeight; firstHeight != 0 {
-		if err := s.SetFirstHeight(firstHeight); err != nil {
-			return err
-		}
-	}
-	heights = eventlog.HeightRange{First: max(heights.First, 1), Last: min(heights.Last, anchor.Header.Height())}
-	if len(s.GetSignedRanges().Complement(heights)) == 0 {
-		return nil
-	}
-	var unavailableErr error
-	// Each claim is followed by itself, so a false one cannot hide a true one.
-	manifests := reader.ReadManifests(ctx)
-	if triesUnclaimed {
-		unclaimed := eventlog.Ranges{heights}
-		for _, manifest := range manifests {
-			unclaimed = unclaimed.Overlap(eventlog.Ranges(manifest.Blocks).Complement(heights))
-		}
-		manifests = append(manifests, &layout.Manifest{Blocks: layout.Heights(unclaimed), Commits: layout.Heights(unclaimed)})
-	}
-	for _, manifest := range manifests {
-		err := s.fillClaimed(ctx, reader, anchor, heights, manifest)
-		if err != nil && !errors.Is(err, archive.ErrUnavailable) {
-			return cmp.Or(err, s.Sync())
-		}
-		unavailableErr = cmp.Or(unavailableErr, err)
-	}
-	if err := s.Sync(); err != nil {
-		return err
-	}
-	if missing := s.GetSignedRanges().Complement(heights); len(missing) > 0 {
-		return cmp.Or(unavailableErr, fmt.Errorf("%w heights %s of ledger %s: none claims to have them", archive.ErrUnavailable, missing, s.identity.LedgerID))
-	}
-	return nil
-}
-
-func (s *Store) fillClaimed(ctx context.Context, reader *archive.Reader, anchor *archive.Anchor, heights eventlog.HeightRange, manifest *layout.Manifest) error {
-	blockErr := copyRanges(s.GetRanges().Complement(heights).Overlap(eventlog.Ranges(manifest.Blocks)), func(heights eventlog.HeightRange) error {
-		return reader.ScanBlocks(ctx, anchor, heights, protocol.ListEventKinds(), s.Append)
-	})
-	if blockErr != nil && !errors.Is(blockErr, archive.ErrUnavailable) {
-		return blockErr
-	}
-	unsigned := s.GetSignedRanges().Complement(heights).Overlap(s.GetRanges())
-	commitErr := copyRanges(unsigned.Overlap(eventlog.Ranges(manifest.Commits)), func(heights eventlog.HeightRange) error {
-		return reader.ScanCommits(ctx, anchor, heights, s.AppendCommit)
-	})
-	return cmp.Or(commitErr, blockErr)
-}
-
-// maxFailedScans bounds the work that a source can cause in one Fill by claiming blocks that it does not serve.
-const maxFailedScans = 64
-
-// copyRanges calls copyRange for each of ranges, newest first, and after a height that no source serves again for the rest.
-func copyRanges(ranges eventlog.Ranges, copyRange func(eventlog.HeightRange) error) (firstErr error) {
-	failureCount := 0
-	for _, heights := range slices.Backward(ranges) {
-		for skipCount := uint64(1); !heights.IsEmpty() && failureCount < maxFailedScans; failureCount++ {
-			err := copyRange(heights)
-			unavailable, isUnavailable := errors.AsType[*archive.UnavailableBlockError](err)
-			if err == nil {
-				break
-			} else if !isUnavailable {
-				return err
-			}
-			firstErr = cmp.Or(firstErr, err)
-			// The step doubles while nothing is served, so a long false claim costs few requests.
-			if unavailable.Height > heights.First {
-				skipCount = 1
-			}
-			heights.First = unavailable.Height + skipCount
-			skipCount *= 2
-		}
-	}
-	return firstErr
 }

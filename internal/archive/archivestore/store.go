@@ -17,7 +17,6 @@ package archivestore
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -84,9 +83,9 @@ func (s *Store) recoverFiles() (err error) {
 	}
 	// A lost or damaged manifest is written again, and SetFirstHeight then recomputes the hashes.
 	var mismatchErr error
-	if manifest := new(layout.Manifest); json.Unmarshal(encoded, manifest) == nil {
+	if manifest := layout.DecodeStoredManifest(encoded); manifest != nil {
 		if mismatchErr = manifest.Check(s.identity); manifest.FormatVersion != layout.FormatVersion {
-			return mismatchErr
+			return fmt.Errorf("%s: %w; use the release that wrote it", layout.ManifestName, mismatchErr)
 		} else if mismatchErr == nil {
 			s.firstHeight.Store(manifest.AccumulatorFirstHeight)
 			s.writtenManifest = encoded
@@ -278,14 +277,14 @@ func (s *Store) syncFiles() error {
 }
 
 func (s *Store) encodeManifest() []byte {
-	converting := *s.converting.Load()          // A height leaves it after it is stored, so it is read first.
-	encoded, _ := json.Marshal(layout.Manifest{ // Its fields cannot fail to encode.
+	converting := *s.converting.Load() // A height leaves it after it is stored, so it is read first.
+	manifest := layout.Manifest{
 		FormatVersion: layout.FormatVersion, NetworkID: s.identity.NetworkID, LedgerID: s.identity.LedgerID,
 		AccumulatorFirstHeight: s.firstHeight.Load(), DropsSegments: s.dropsSegments.Load(),
 		Blocks: layout.Heights(s.blocks.getRanges()), Commits: layout.Heights(s.commits.getRanges()),
 		BalanceHeights: s.ListBalanceHeights(), CopiedBatchCount: int(s.listedBatchCount.Load()), Converting: layout.Heights(converting),
-	})
-	return append(encoded, '\n')
+	}
+	return manifest.Encode()
 }
 
 // DeclareRetention makes the manifest say that this node drops old segments. A node with a retention calls it after Open.

@@ -1,6 +1,7 @@
 package archivestore_test
 
 import (
+	"encoding/json"
 	"errors"
 	"io"
 	"io/fs"
@@ -10,7 +11,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -277,11 +277,10 @@ func TestArchiveOfAnotherLedgerOrFormatIsRefused(t *testing.T) {
 	require.NoError(t, err)
 	store := appendBlocks(t, openStore(t, memory), blocks[:1]) // An archive without blocks belongs to no ledger yet.
 	require.NoError(t, store.Close())
-	manifest := string(readFile(t, store, layout.ManifestName))
 	_, err = archivestore.Open(memory, "archive", other)
 	require.ErrorIs(t, err, archivestore.ErrOtherLedger)
 	require.ErrorContains(t, err, `holds ledger "kestrel"`)
-	writeFile(t, memory, layout.ManifestName, []byte(strings.Replace(manifest, `"format_version":1`, `"format_version":2`, 1)))
+	writeFile(t, memory, layout.ManifestName, (&layout.Manifest{FormatVersion: 2}).Encode())
 	_, err = archivestore.Open(memory, "archive", chain.Identity)
 	require.ErrorContains(t, err, "format_version is 2, expected 1")
 }
@@ -453,4 +452,25 @@ func TestFillRefusesTheFirstBlockOfTheAccumulatorWithoutItsVotes(t *testing.T) {
 	header, err := stores[0].GetSignedHeader(firstHeight)
 	require.NoError(t, err)
 	require.True(t, slices.Equal(signed[firstHeight-1].Header.Encode(), header), "the header has no votes")
+}
+
+func TestArchiveOpensAfterAnyFlippedBitInItsManifest(t *testing.T) {
+	memory := vfs.NewMem()
+	store := appendBlocks(t, openStore(t, memory), blocks[:3])
+	require.NoError(t, store.Close())
+	intact := readFile(t, store, layout.ManifestName)
+	manifest, err := archive.ReadManifest(t.Context(), store, chain.Identity)
+	require.NoError(t, err)
+	withoutChecksum, err := json.Marshal(manifest) // Release 0.4.0 wrote this form.
+	require.NoError(t, err)
+	for _, encoded := range [][]byte{intact, withoutChecksum} {
+		for bitIndex := range 8 * len(encoded) {
+			damaged := slices.Clone(encoded)
+			damaged[bitIndex/8] ^= 1 << (bitIndex % 8)
+			writeFile(t, memory, layout.ManifestName, damaged)
+			store := openStore(t, memory)
+			require.NoError(t, store.Close())
+			require.Equal(t, string(intact), string(readFile(t, store, layout.ManifestName)))
+		}
+	}
 }

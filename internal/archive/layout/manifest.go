@@ -1,9 +1,12 @@
 package layout
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
+	"hash/crc32"
 	"math"
+	"slices"
 
 	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -32,6 +35,37 @@ type Manifest struct {
 	CopiedBatchCount int `json:"copied_batch_count,omitempty"`
 	// Converting may hold blocks that the node has in the format of an earlier release, and has yet to add to Blocks.
 	Converting Heights `json:"converting,omitempty"`
+}
+
+// checksumKey starts the last member of an encoded Manifest. Its value is the CRC-32C of the bytes before checksumKey. Every
+// format version must keep this member, because a node takes another version without it for damage.
+const checksumKey = `,"checksum":`
+
+// Encode returns the content of ManifestName.
+func (m *Manifest) Encode() []byte {
+	encoded, _ := json.Marshal(m) // Its fields cannot fail to encode.
+	return appendManifestChecksum(encoded[:len(encoded)-1])
+}
+
+func appendManifestChecksum(members []byte) []byte {
+	return fmt.Appendf(slices.Clip(members), "%s%d}\n", checksumKey, crc32.Checksum(members, checksumTable))
+}
+
+// DecodeStoredManifest parses a node's own manifest, or returns nil if it is damaged. Release 0.4.0 wrote no checksum. A later
+// format yields only its FormatVersion.
+func DecodeStoredManifest(encoded []byte) *Manifest {
+	members, _, hasChecksum := bytes.Cut(encoded, []byte(checksumKey))
+	var version struct {
+		FormatVersion int `json:"format_version"`
+	}
+	if json.Unmarshal(encoded, &version) != nil || hasChecksum && !bytes.Equal(encoded, appendManifestChecksum(members)) {
+		return nil
+	}
+	manifest := &Manifest{FormatVersion: version.FormatVersion}
+	if version.FormatVersion != FormatVersion && !hasChecksum || version.FormatVersion == FormatVersion && json.Unmarshal(encoded, manifest) != nil {
+		return nil
+	}
+	return manifest
 }
 
 // SealIndex describes the tree of a protocol.HistorySeal.
