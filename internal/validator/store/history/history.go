@@ -93,7 +93,9 @@ func Open(options Options) (h *History, err error) {
 	if h.oldEvents, err = eventfiles.Open(h.disk); err != nil {
 		return nil, err
 	}
-	h.archive.DeclareConverting(h.oldEvents.GetRanges())
+	if err := h.declareConverting(); err != nil {
+		return nil, err
+	}
 	if h.bounds, err = loadBounds(h.disk, h.oldEvents.GetDurableHeight()); err != nil {
 		return nil, err
 	}
@@ -116,13 +118,13 @@ func (h *History) SetAccumulatorFirstHeight(firstHeight uint64) {
 }
 
 // Append adds the events of the next height, which the caller must not modify afterwards. It
-// ignores a height that was appended before. entriesHashes may be nil.
+// ignores a height that was appended before, unless the archive has lost it. entriesHashes may be nil.
 func (h *History) Append(height uint64, events []protocol.EncodedEvent, entriesHashes []protocol.Hash) error {
 	if err := h.disk.Err(); err != nil {
 		return err
 	}
 	if lastHeight := h.getBounds().Last; height <= lastHeight {
-		return nil
+		return h.restoreReplayedBlock(height, events, entriesHashes)
 	} else if height != lastHeight+1 {
 		return fmt.Errorf("events have height %d, expected %d", height, lastHeight+1)
 	}

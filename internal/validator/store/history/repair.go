@@ -9,6 +9,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/fileio/disk"
 	"github.com/proofrelay/proofrelay/internal/validator/store/keyindex"
 	"github.com/proofrelay/proofrelay/lightclient"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // probesPerPass spreads the check of all segments over many blocks, since a disk may be slow.
@@ -27,6 +28,21 @@ func (h *History) RemoveDamaged() (damaged eventlog.Ranges, err error) {
 	}
 	damaged, err = h.archive.RemoveDamaged()
 	return damaged, h.convertReadError(0, err)
+}
+
+// restoreReplayedBlock adds a block at or below the end of the history to the archive, if that has lost it. The replay may
+// have produced its last copy. The next Sync makes it durable.
+func (h *History) restoreReplayedBlock(height uint64, events []protocol.EncodedEvent, entriesHashes []protocol.Hash) error {
+	h.writerMutex.Lock()
+	defer h.writerMutex.Unlock()
+	if height < h.getBounds().First || h.getRetained().Contains(height) {
+		return nil
+	}
+	header, err := h.readHeader(height)
+	if err != nil {
+		return err
+	}
+	return h.appendToArchive(height, header, events, entriesHashes)
 }
 
 // RestoreHashes gives the archive the hashes and commits of some missing blocks whose headers are in the block log, and
@@ -81,9 +97,13 @@ func (h *History) MigrateOldEvents() (damaged eventlog.Ranges, hasMore bool, err
 }
 
 func (h *History) removeOldEvents(heights eventlog.HeightRange) error {
-	err := h.oldEvents.Remove(heights)
+	return cmp.Or(h.oldEvents.Remove(heights), h.declareConverting())
+}
+
+// declareConverting also writes the manifest, because a copy of the directory does not verify while that lists any height.
+func (h *History) declareConverting() error {
 	h.archive.DeclareConverting(h.oldEvents.GetRanges())
-	return err
+	return h.changeArchive(h.archive.Sync)
 }
 
 // RepairIndex computes one run for the newest retained heights that the index does not cover: those of

@@ -87,10 +87,8 @@ func (h *History) changeArchive(change func() error) error {
 // flushWrittenBlocks makes the written blocks durable. The caller holds h.writerMutex.
 func (h *History) flushWrittenBlocks() error {
 	writer := &h.writer
-	if writer.writtenHeight == writer.durableHeight {
-		return h.disk.Err()
-	}
-	if err := h.changeArchive(h.archive.Sync); err != nil {
+	// The archive can also have blocks of restoreReplayedBlock.
+	if err := h.changeArchive(h.archive.Sync); err != nil || writer.writtenHeight == writer.durableHeight {
 		return err
 	}
 	if err := h.disk.RecordFailure(h.index.Flush()); err != nil {
