@@ -3,6 +3,8 @@ package follow
 import (
 	"context"
 	"errors"
+	"math"
+	"time"
 
 	"github.com/proofrelay/proofrelay/internal/archive"
 	"github.com/proofrelay/proofrelay/internal/archive/archivestore"
@@ -15,7 +17,7 @@ import (
 // syncFiles makes the written blocks durable every syncInterval. Nothing waits for that, because a lost block is copied again.
 func (f *Follower) syncFiles(ctx context.Context) error {
 	for poll.Sleep(ctx, syncInterval) == nil {
-		if err := f.detectAccumulator(ctx); err != nil {
+		if err := f.detectAccumulator(ctx, syncInterval); err != nil {
 			return err
 		}
 		if err := f.Index.Sync(); err != nil {
@@ -25,19 +27,29 @@ func (f *Follower) syncFiles(ctx context.Context) error {
 	return nil
 }
 
-// detectAccumulator tells the archive when a network that began earlier has reached protocol version 4.
-func (f *Follower) detectAccumulator(ctx context.Context) error {
-	tip := f.GetTip()
-	if f.hasAccumulator || tip.Height == 0 {
+func (f *Follower) hasAccumulator() bool {
+	return f.Index.Archive.GetLastInlineHeight() != math.MaxUint64
+}
+
+// detectAccumulator tells the archive when the ledger has reached protocol version 4.
+func (f *Follower) detectAccumulator(ctx context.Context, timeout time.Duration) error {
+	if tip := f.GetTip(); tip.Height == 0 {
 		return nil
+	} else if !f.hasAccumulator() {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		anchor, err := f.Source.FetchAnchor(ctx, tip.Height)
+		if err != nil {
+			return nil //nolint:nilerr // The next call asks again.
+		}
+		if firstHeight := anchor.Accumulator.FirstHeight; firstHeight != 0 {
+			if err := f.Index.Archive.SetFirstHeight(firstHeight); err != nil {
+				return err
+			}
+		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, syncInterval)
-	defer cancel()
-	anchor, err := f.Source.FetchAnchor(ctx, tip.Height)
-	if f.hasAccumulator = err == nil && anchor.Accumulator.FirstHeight != 0; !f.hasAccumulator {
-		return nil
-	}
-	return f.Index.Archive.SetFirstHeight(anchor.Accumulator.FirstHeight)
+	f.isAccumulatorUnknown.Store(false)
+	return nil
 }
 
 // storeSeals adds to the archive the tree of each seal that governance makes over the blocks before protocol version 4.

@@ -95,6 +95,11 @@ type Follower struct {
 
 	// firstHeight is the height below which blocks have expired, or 0.
 	firstHeight atomic.Uint64
+	// firstCopiedHeight, if it is above firstHeight, excludes the heights that no unsettled transfer is known to need from copying.
+	firstCopiedHeight atomic.Uint64
+	// neededHeight is the last result of index.Index.FindNeededSplitHeight.
+	neededHeight atomic.Uint64
+	sweeps       sweepSchedule
 	// isIndexingStoredBlocks is set until the index has the blocks that were on disk at the start. None expires before that.
 	isIndexingStoredBlocks atomic.Bool
 	// unservedHeights holds the heights that were still missing after the last pass.
@@ -102,8 +107,8 @@ type Follower struct {
 	oldHistory      oldgaps.Recovery
 	// recentSlot is held while recent blocks are copied, or blocks are removed.
 	recentSlot *semaphore.Weighted
-	// hasAccumulator is used only by syncFiles.
-	hasAccumulator bool
+	// isAccumulatorUnknown is set until the archive has the accumulator's first height, or an upstream has proven that there is none.
+	isAccumulatorUnknown atomic.Bool
 }
 
 // New returns a Follower whose tip has height 0 until Run hears from the ledger.
@@ -124,7 +129,7 @@ func New(options Options) *Follower {
 	}
 	f.recentSlot = semaphore.NewWeighted(1)
 	f.unservedHeights.Store(new(eventlog.Ranges))
-	f.hasAccumulator = options.Source.Identity().GenesisVersion >= protocol.Version4
+	f.isAccumulatorUnknown.Store(!f.hasAccumulator())
 	if options.Retention > 0 {
 		options.Index.Archive.DeclareRetention()
 		unindexed := options.Index.ListUnindexedHeights(eventlog.HeightRange{First: 1, Last: maxHeight})

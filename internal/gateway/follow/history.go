@@ -51,10 +51,16 @@ func (f *Follower) getRetainedHeights() eventlog.HeightRange {
 	return eventlog.HeightRange{First: max(f.firstHeight.Load(), 1), Last: f.GetIndexedHeight()}
 }
 
-// listMissingHeights returns the retained heights that neither the index nor the archive has.
+func (f *Follower) getCopiedHeights() eventlog.HeightRange {
+	heights := f.getRetainedHeights()
+	heights.First = max(heights.First, f.firstCopiedHeight.Load())
+	return heights
+}
+
+// listMissingHeights returns the heights to copy that neither the index nor the archive has.
 func (f *Follower) listMissingHeights() eventlog.Ranges {
-	retained := f.getRetainedHeights() // A height is in the ranges before it is the tip.
-	return f.Index.GetRanges().Merge(f.Index.Archive.GetSignedRanges()).Complement(retained)
+	copied := f.getCopiedHeights() // A height is in the ranges before it is the tip.
+	return f.Index.GetRanges().Merge(f.Index.Archive.GetSignedRanges()).Complement(copied)
 }
 
 // maintainHistory runs the passes and the retention in turn, so that a sweep never deletes keys that a pass is adding.
@@ -68,7 +74,6 @@ func (f *Follower) maintainHistory(ctx context.Context) error {
 			return err
 		}
 	}
-	var sweptAt time.Time
 	var retry retrySchedule
 	for ctx.Err() == nil {
 		tip := f.GetTip()
@@ -76,11 +81,8 @@ func (f *Follower) maintainHistory(ctx context.Context) error {
 			return err
 		}
 		f.isIndexingStoredBlocks.Store(false)
-		if f.Retention > 0 && tip.Height > 0 && time.Since(sweptAt) > f.Retention/sweepsPerRetention {
-			sweptAt = time.Now()
-			if err := f.removeExpiredBlocks(ctx); err != nil {
-				return err
-			}
+		if err := f.sweepIfDue(ctx); err != nil {
+			return err
 		}
 		if tip.Height > 0 && retry.isDue(f.listMissingHeights(), len(f.Index.ListUnexplainedSettlements())) {
 			if err := f.runPass(ctx); err != nil {

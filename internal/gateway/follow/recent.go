@@ -49,6 +49,12 @@ func (f *Follower) followRecentBlocks(ctx context.Context) error {
 }
 
 func (f *Follower) copyRecentBlocks(ctx context.Context) error {
+	// A segment that is completed before the archive knows the accumulator keeps its votes.
+	if f.isAccumulatorUnknown.Load() {
+		if err := f.detectAccumulator(ctx, stateTimeout); err != nil {
+			return err
+		}
+	}
 	if err := f.recentSlot.Acquire(ctx, 1); err != nil {
 		return err
 	}
@@ -67,7 +73,7 @@ func (f *Follower) copyBackward(ctx context.Context, gap eventlog.HeightRange) (
 	// One height comes first, so that a gap which nobody serves costs one request per endpoint.
 	for blockCount, hasFailed := uint64(1), false; ; {
 		f.skipExpiredHeights()
-		if gap.First = max(gap.First, f.firstHeight.Load()); gap.IsEmpty() {
+		if gap.First = max(gap.First, f.getCopiedHeights().First); gap.IsEmpty() {
 			return gap, nil, nil
 		}
 		page := eventlog.HeightRange{First: gap.Last - min(gap.Last-gap.First, blockCount-1), Last: gap.Last}

@@ -35,7 +35,7 @@ func TestRetentionNeverRemovesTheLatestBlock(t *testing.T) {
 	other, err := index.NewBlock(ledger.Counterparty.GetBlock(1).Header, ledger.Counterparty.GetBlock(1).Events)
 	require.NoError(t, err)
 	require.NoError(t, indexes[1].AddBlocks([]*index.VerifiedBlock{other}))
-	_, err = indexes[1].FindFirstRetainedHeight(t.Context(), time.Now())
+	_, err = indexes[1].FindFirstRetainedHeight(t.Context(), indexes[1].GetLatestRange(), time.Now())
 	require.NoError(t, err)
 	b := &Follower{Options: Options{Index: indexes[0], Retention: time.Millisecond}, recentSlot: semaphore.NewWeighted(1)}
 	b.tip.Store(&Tip{Height: 10, Header: &upstream.Header{Header: ledger.GetBlock(10).Header}})

@@ -16,6 +16,9 @@ type coverage struct {
 	ranges eventlog.Ranges
 	// unresolved holds the settlements in ranges for which the block that sent the batch was not stored.
 	unresolved []settlement
+	// unreadableSources has the sourceHeight of each settlement with isSourceUnreadable, and is not stored. Such a height counts
+	// as unindexed, so that it is indexed again after its repair, which resolves the settlement.
+	unreadableSources eventlog.Ranges
 }
 
 // settlement is a BatchSettled event and the height of its BatchSent.
@@ -27,6 +30,8 @@ type settlement struct {
 	statement.Settlement
 	// hasChanges means that the balance changes are written. Only the sending block has their transaction IDs.
 	hasChanges, hasTransactionIDs bool
+	// isSourceUnreadable means that the sending block has its keys, and that the archive could not read it.
+	isSourceUnreadable bool
 }
 
 func (c *coverage) encode() []byte {
@@ -129,6 +134,11 @@ func (x *Index) readSettlements(height uint64) (map[int]statement.Settlement, er
 
 // storeCoverage writes and publishes next. The caller holds x.coverageMutex.
 func (x *Index) storeCoverage(next *coverage) error {
+	for _, entry := range next.unresolved {
+		if entry.isSourceUnreadable && !next.unreadableSources.Contains(entry.sourceHeight) {
+			next.unreadableSources = next.unreadableSources.Union(eventlog.HeightRange{First: entry.sourceHeight, Last: entry.sourceHeight})
+		}
+	}
 	batch := x.disk.NewBatch()
 	batch.Set(tableCoverage.EncodeKey(), next.encode())
 	if err := x.disk.CommitUnsynced(batch); err != nil {
@@ -210,7 +220,6 @@ func (x *Index) extendCoverage(heights eventlog.Ranges, settlements []settlement
 	isAffected := func(entry *settlement) bool {
 		return heights.Contains(entry.Height) || heights.Contains(entry.sourceHeight)
 	}
-	defer x.refreshRanges()
 	return x.resolveSettlements(previous.ranges.Merge(heights), slices.Concat(previous.unresolved, settlements), isAffected)
 }
 
@@ -228,6 +237,7 @@ func (x *Index) RetrySettlements() error {
 // resolveSettlements calls writeSettlement for the selected settlements, and stores the resulting coverage. The caller
 // holds x.coverageMutex.
 func (x *Index) resolveSettlements(ranges eventlog.Ranges, settlements []settlement, isSelected func(*settlement) bool) error {
+	defer x.refreshRanges()
 	var selected []*settlement
 	for index := range settlements {
 		if isSelected(&settlements[index]) {
@@ -260,6 +270,7 @@ func (x *Index) writeSettlement(batch disk.Batch, entry *settlement) error {
 	if err != nil && !isUnreadable(err) {
 		return err
 	}
+	entry.isSourceUnreadable = hasBlock && err != nil
 	if err != nil || (!hasBlock && !statement.HasSettledPackets(entry.Event, sent)) {
 		if !entry.HasPayments {
 			return nil

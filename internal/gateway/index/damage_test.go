@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/internal/archive"
+	"github.com/proofrelay/proofrelay/internal/archive/layout"
 	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -71,4 +73,45 @@ func TestDamagedDatabaseIsRebuiltFromTheArchive(t *testing.T) {
 			require.NoError(t, errors.Join(indexes[0].Close(), indexes[1].Close()))
 		})
 	}
+}
+
+// damageBlock zeroes the event bodies of a block in a partial segment.
+func damageBlock(t *testing.T, x *Index, height uint64) {
+	require.NoError(t, x.Archive.Sync())
+	path := x.filesystem.PathJoin("data", x.ledgerID, archiveName, layout.Blocks.FormatSegmentName(height, layout.PartialSuffix))
+	file, err := x.filesystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	defer file.Close()
+	encoded, err := archive.ReadFileRange(file, 0, 1<<20)
+	require.NoError(t, err)
+	table, err := layout.DecodeTable(encoded, height)
+	require.NoError(t, err)
+	extent := table.GetExtent(height)
+	_, err = file.WriteAt(make([]byte, extent.BodiesSize), extent.Offset+extent.HeadSize)
+	require.NoError(t, err)
+}
+
+func TestRefundRowIsCompleteAfterTheRepairOfItsSavingBlock(t *testing.T) {
+	h := buildHistory(t)
+	const savingHeight = 2
+	query := StatementQuery{Address: getAddress(0), Limit: 100}
+	indexes, closeIndexes := openIndexes(t, vfs.NewMem())
+	defer closeIndexes()
+	x, heights := indexes[0], listHeights(h.Kestrel)
+	addHeights(t, indexes[1], h.Osprey, listHeights(h.Osprey)...)
+	addHeights(t, x, h.Kestrel, heights[:savingHeight]...)
+	damageBlock(t, x, savingHeight)
+	addHeights(t, x, h.Kestrel, heights[savingHeight:]...)
+
+	damaged, err := x.Archive.RemoveDamaged()
+	require.NoError(t, err)
+	require.Equal(t, eventlog.Ranges{{First: savingHeight, Last: savingHeight}}, damaged)
+	block := h.Kestrel.GetBlock(savingHeight)
+	require.NoError(t, x.Archive.Append(&archive.Block{Header: block.Header, Events: block.Events}))
+	for _, unindexed := range x.ListUnindexedHeights(eventlog.HeightRange{First: 1, Last: h.Kestrel.Height()}) {
+		_, err = x.IndexArchivedBlocks(unindexed)
+		require.NoError(t, err)
+	}
+	require.Equal(t, readAllRows(t, indexPair(t, h.Pair), query), readAllRows(t, x, query))
+	require.Equal(t, eventlog.Ranges{{First: 1, Last: h.Kestrel.Height()}}, x.GetRanges())
 }

@@ -78,7 +78,7 @@ type Index struct {
 	oldGaps atomic.Pointer[eventlog.Ranges]
 	// firstHeight is the argument of the last PruneBelow. Archive keeps whole segments, so it has some removed blocks.
 	firstHeight atomic.Uint64
-	// unsettledHeight is the last result of findUnsettledHeight, or 0.
+	// unsettledHeight is the last result of findUnsettledHeight or FindNeededSplitHeight, or 0.
 	unsettledHeight atomic.Uint64
 	// writeMutex admits one write of the tail at a time.
 	writeMutex     sync.Mutex

@@ -5,110 +5,13 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/fileio/disk"
-	"github.com/proofrelay/proofrelay/protocol"
 )
-
-// A gateway with a retention keeps one range of heights per ledger. That starts early enough to hold every block of
-// each transfer that was unsettled at the expiry time: its saving block, and on the other ledger every block that can
-// have delivered it.
-//
-// Below that range it keeps a block from before protocol version 4 until it has seen the settlement of all its batches.
-// Earlier releases stored such blocks singly, they may be the last copies, and their refunds name no account without them.
 
 // deletionsPerBatch bounds the memory of a sweep.
 const deletionsPerBatch = 4096
-
-// FindFirstRetainedHeight returns the lowest height of the latest range that must be kept if the blocks before
-// expiryTime have expired. It is never above the latest block.
-func (x *Index) FindFirstRetainedHeight(ctx context.Context, expiryTime time.Time) (uint64, error) {
-	heights := x.GetLatestRange()
-	firstRecentHeight, err := x.FindHeightByConsensusTime(heights, expiryTime)
-	if err != nil {
-		return 0, err
-	}
-	heights.Last = min(firstRecentHeight, heights.Last)
-	if heights.Last, err = x.findUnsettledHeight(ctx, heights); err != nil {
-		return 0, err
-	}
-	x.unsettledHeight.Store(heights.Last)
-	// A delivery needs a verified header at or above the height that sent its batch.
-	firstDeliveringHeight, err := searchHeights(heights, func(height uint64) (isBefore bool, _ error) {
-		_, summaries, err := x.ReadEvents(height, protocol.EventBlockSummary)
-		return len(summaries) > 0 && summaries[0].(*protocol.BlockSummary).ClientHeight < x.counterparty.unsettledHeight.Load(), err
-	})
-	return max(firstDeliveringHeight-1, heights.First), err
-}
-
-// findUnsettledHeight returns the first of heights that sent a batch which was not fully settled below heights.Last, or
-// else heights.Last.
-func (x *Index) findUnsettledHeight(ctx context.Context, heights eventlog.HeightRange) (uint64, error) {
-	for height := heights.First; height < heights.Last && ctx.Err() == nil; height++ {
-		if isSettled, err := x.isBlockSettledBelow(height, heights.Last); !isSettled {
-			return height, err
-		}
-	}
-	return heights.Last, ctx.Err()
-}
-
-// listUnsettledOldHeights returns the heights below the latest range, from before protocol version 4, that sent a batch which
-// was not fully settled below endHeight.
-func (x *Index) listUnsettledOldHeights(ctx context.Context, endHeight uint64) (unsettled eventlog.Ranges, _ error) {
-	ranges := x.GetRanges()
-	for _, heights := range ranges[:max(len(ranges), 1)-1] {
-		for height := heights.First; height <= heights.Last && ctx.Err() == nil; height++ {
-			stamp, err := x.readStamp(height)
-			if err != nil || stamp.version >= protocol.Version4 {
-				return unsettled, err
-			}
-			if isSettled, err := x.isBlockSettledBelow(height, endHeight); err != nil {
-				return nil, err
-			} else if !isSettled {
-				unsettled = unsettled.Union(eventlog.HeightRange{First: height, Last: height})
-			}
-		}
-	}
-	return unsettled, ctx.Err()
-}
-
-func (x *Index) isBlockSettledBelow(height, endHeight uint64) (bool, error) {
-	_, events, err := x.ReadEvents(height, protocol.EventBatchSent)
-	for _, event := range events {
-		if isSettled, err := x.isSettledBelow(event.(*protocol.BatchSent), endHeight); !isSettled {
-			return false, err
-		}
-	}
-	return err == nil, err
-}
-
-func (x *Index) isSettledBelow(sent *protocol.BatchSent, endHeight uint64) (bool, error) {
-	positions, _, err := x.FindBatchEvents(protocol.EventBatchSettled, sent.Batch.BatchID)
-	if err != nil {
-		return false, err
-	}
-	settledCount := 0
-	for _, position := range positions {
-		settled, err := readTypedEvent[*protocol.BatchSettled](x, position)
-		if err != nil {
-			return false, err
-		}
-		if position.Height < endHeight && settled.Batch == sent.Batch {
-			settledCount += settled.Acknowledged.Count() + settled.Refunded.Count()
-		}
-	}
-	// Only an ordered batch can have a close marker, which is never settled.
-	if sent.Batch.Ordered {
-		err = sent.Batch.ScanPackets(sent.Packets, func(_ int, packet protocol.Packet, _ []byte) {
-			if packet.IsCloseMarker() {
-				settledCount++
-			}
-		})
-	}
-	return err == nil && settledCount >= sent.Batch.PacketCount, err
-}
 
 // GetPrunedHeight returns the argument of the last PruneBelow, or 0.
 func (x *Index) GetPrunedHeight() uint64 { return x.firstHeight.Load() }

@@ -208,7 +208,11 @@ func (x *Index) updateTail(change func(blocks tail) tail) {
 	defer x.tailMutex.Unlock()
 	changed := change(slices.Clone(*x.tail.Load()))
 	x.tail.Store(new(changed.dropOldBlocks()))
-	ranges := x.coverage.Load().ranges.Overlap(x.Archive.GetSignedRanges())
+	covered := x.coverage.Load()
+	ranges := covered.ranges.Overlap(x.Archive.GetSignedRanges())
+	for _, heights := range covered.unreadableSources {
+		ranges = ranges.Subtract(heights)
+	}
 	for _, block := range *x.tail.Load() {
 		if block.isComplete && !ranges.Contains(block.Height()) {
 			ranges = ranges.Union(eventlog.HeightRange{First: block.Height(), Last: block.Height()})
