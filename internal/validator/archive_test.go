@@ -28,7 +28,9 @@ func (n *testNode) getArchiveURL() string {
 
 func TestValidatorsThatAllLostTheirHistoryRepairItFromOneStaleMirror(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, defaultCluster)
+	options := defaultCluster
+	options.retention = 30 * time.Second // The nodes write a checkpoint every 25 to 50 blocks.
+	c := startCluster(t, options)
 	paymentHeight := c.executeOperation(&protocol.Send{Payment: newPayment()})
 	lastHeight := c.nodes[0].getHeight()
 	stopNodes(c.nodes[0])
@@ -36,7 +38,9 @@ func TestValidatorsThatAllLostTheirHistoryRepairItFromOneStaleMirror(t *testing.
 	require.NoError(t, os.CopyFS(mirrorDirectory, os.DirFS(c.nodes[0].getArchiveDirectory())))
 	// The mirror is stale: the blocks from here on are lost, but their hashes are in the path of every earlier block.
 	startNodes(c.nodes[0])
-	waitForHeight(2*lastHeight+2, c.nodes...)
+	for _, node := range c.nodes {
+		node.waitForCheckpoint(2*lastHeight + 2) // A start stores the later blocks again.
+	}
 	stopNodes(c.nodes...)
 	mirror := httptest.NewServer(http.FileServer(http.Dir(mirrorDirectory)))
 	defer mirror.Close()
@@ -44,6 +48,7 @@ func TestValidatorsThatAllLostTheirHistoryRepairItFromOneStaleMirror(t *testing.
 	defer forged.Close()
 	for _, node := range c.nodes {
 		require.NoError(t, os.RemoveAll(node.getArchiveDirectory()))
+		node.config.HistoryRetention.Duration = 0
 	}
 	// The others get the history from this one.
 	c.nodes[3].config.Archives = []string{forged.URL, mirror.URL}
