@@ -13,10 +13,10 @@ import (
 // archivedHeaderTimeout bounds the requests to one endpoint that the verification of an archived header needs.
 const archivedHeaderTimeout = 10 * time.Second
 
-// OpenArchive returns the archive of this ledger at location, a URL or the path of a directory. It uses the network's
-// certificate authority.
+// OpenArchive returns the archive of this ledger at location, a URL or the path of a directory. It trusts the network's
+// certificate authority and the system's roots.
 func (l *Ledger) OpenArchive(location string) (archive.Source, error) {
-	return archive.ParseSource(location, l.Connections.HTTPClient)
+	return archive.ParseSource(location, l.Connections.ArchiveClient)
 }
 
 // ListArchiveSources returns the archives of the network file, and then those of its gateways and validators.

@@ -9,6 +9,7 @@ import (
 	"os"
 	"sync/atomic"
 
+	"github.com/proofrelay/proofrelay/internal/archive"
 	"github.com/proofrelay/proofrelay/internal/sdk/netconfig"
 	"github.com/proofrelay/proofrelay/internal/sdk/transport"
 )
@@ -30,6 +31,10 @@ func NewHTTPClient(network *netconfig.Network) (*http.Client, error) {
 // Connections holds the connections of one client to the endpoints of both ledgers.
 type Connections struct {
 	HTTPClient *http.Client
+	// ArchiveClient is HTTPClient for mirrors. It also trusts the system's roots if the network has its own authority.
+	ArchiveClient *http.Client
+	// archiveTransport is nil unless ArchiveClient has its own connections.
+	archiveTransport *transport.HTTP
 	// transport has no connections if the caller has supplied its own HTTPClient.
 	transport *transport.HTTP
 	// sockets has a fixed entry for the base URL of each gateway.
@@ -45,6 +50,7 @@ type Connections struct {
 // NewConnections returns the connections to the endpoints of network. It opens none.
 func NewConnections(network *netconfig.Network, settings Settings) (*Connections, error) {
 	tlsConfig := settings.tlsConfig
+	var archiveTransport *transport.HTTP
 	if path := network.CertificateAuthorityFile; path != "" && tlsConfig == nil && settings.httpClient == nil {
 		certificates, err := os.ReadFile(path)
 		if err != nil {
@@ -54,17 +60,28 @@ func NewConnections(network *netconfig.Network, settings Settings) (*Connections
 		if !tlsConfig.RootCAs.AppendCertsFromPEM(certificates) {
 			return nil, fmt.Errorf("certificate_authority_file %q holds no PEM certificate", path)
 		}
+		archiveTLSConfig, err := archive.BuildTLSConfig(path)
+		if err != nil {
+			return nil, err
+		}
+		archiveTransport = transport.NewHTTP(settings.dial, archiveTLSConfig, len(network.Gateways) > 0)
+	}
+	buildClient := func(base *transport.HTTP) *http.Client {
+		httpClient := &http.Client{Transport: base, CheckRedirect: refuseRedirect}
+		if settings.wrapTransport != nil {
+			httpClient.Transport = settings.wrapTransport(base)
+		}
+		return httpClient
 	}
 	base := transport.NewHTTP(settings.dial, tlsConfig, len(network.Gateways) > 0)
-	httpClient := &http.Client{Transport: base, CheckRedirect: refuseRedirect}
-	if settings.wrapTransport != nil {
-		httpClient.Transport = settings.wrapTransport(base)
-	}
 	opened := &Connections{
-		HTTPClient: cmp.Or(settings.httpClient, httpClient),
+		HTTPClient: cmp.Or(settings.httpClient, buildClient(base)),
 		transport:  base,
 		sockets:    make(map[string]*transport.Socket),
 		onRequest:  settings.onRequest,
+	}
+	if opened.ArchiveClient = opened.HTTPClient; archiveTransport != nil {
+		opened.ArchiveClient, opened.archiveTransport = buildClient(archiveTransport), archiveTransport
 	}
 	opened.Online.IsConnected = opened.hasOpenSocket
 	return opened, nil
@@ -112,4 +129,7 @@ func (c *Connections) CloseAll() {
 		socket.Close()
 	}
 	c.transport.Close()
+	if c.archiveTransport != nil {
+		c.archiveTransport.Close()
+	}
 }
