@@ -255,7 +255,7 @@ func (r *Reader) checkHashes(ctx context.Context, subject Source, anchor *Anchor
 				continue
 			}
 			expected := group[start-groupStart : end-groupStart]
-			_, err := readGroup(ctx, source, name, offset, len(expected), protocol.ComputeMerkleRoot(expected))
+			_, err := readGroup(ctx, source, name, offset, protocol.ComputeMerkleRoot(expected), make([]byte, len(expected)*protocol.HashSize))
 			if err := report.recordFault(err); err != nil {
 				return err
 			}

@@ -44,6 +44,9 @@ type ReaderOptions struct {
 	CheckCommit func(context.Context, *lightclient.Header) error
 	// OnSegmentLinked, if set, is called when parent hashes have first led through a segment. A later call continues there.
 	OnSegmentLinked func()
+	// SuspendsSilentSources skips a source for suspensionDuration after its last timeout. It suits a background copy, which
+	// would otherwise wait for that source at every block that the others lack.
+	SuspendsSilentSources bool
 }
 
 // Reader returns verified blocks of one ledger. It is safe for concurrent use, with any anchors of that ledger.
@@ -63,9 +66,9 @@ type Reader struct {
 // NewReader returns a Reader.
 func NewReader(options ReaderOptions) *Reader {
 	groups, _ := lru.New[groupKey, []protocol.Hash](cachedGroupCount) // It fails only for a size that is not positive.
-	reader := &Reader{options: options, sources: newSourceList(options.Sources), groups: groups, links: newParentLinks()}
+	reader := &Reader{options: options, sources: newSourceList(options.Sources, options.SuspendsSilentSources), groups: groups, links: newParentLinks()}
 	if reader.proofSources = reader.sources; options.ProofSources != nil {
-		reader.proofSources = newSourceList(options.ProofSources)
+		reader.proofSources = newSourceList(options.ProofSources, options.SuspendsSilentSources)
 	}
 	return reader
 }
@@ -279,9 +282,10 @@ func readJSON(ctx context.Context, source *timedSource, name string, value any) 
 func (r *Reader) ReadManifests(ctx context.Context) []*layout.Manifest {
 	ctx, cancel := context.WithTimeout(ctx, manifestTimeout)
 	defer cancel()
-	manifests := make([]*layout.Manifest, len(r.options.Sources))
+	sources := r.sources.listSources()
+	manifests := make([]*layout.Manifest, len(sources))
 	var requests sync.WaitGroup
-	for index, source := range r.options.Sources {
+	for index, source := range sources {
 		requests.Go(func() { manifests[index], _ = ReadManifest(ctx, source, r.options.Identity) })
 	}
 	requests.Wait()

@@ -377,3 +377,11 @@ func TestCopiedBatchIsVerifiedByItsRoot(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, batches[0], sent)
 }
+
+func TestGroupOfHashesIsJoinedFromSourcesThatEachLackSome(t *testing.T) {
+	h := buildHistory(archivetest.Options{ActivationHeight: 1}, testBlockCount)
+	// No source has height 41, so parent hashes do not lead to the lower blocks.
+	lower, upper := h.buildStore(t, eventlog.HeightRange{First: 1, Last: 40}), h.buildStore(t, eventlog.HeightRange{First: 42, Last: testBlockCount})
+	require.NoError(t, upper.AppendCommit(h.blocks[40].Header))
+	h.requireScan(t, h.newReader(lower, upper), eventlog.HeightRange{First: 1, Last: 40})
+}

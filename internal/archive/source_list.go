@@ -24,6 +24,8 @@ const (
 	shortTimeout     = 3 * time.Second
 	longTimeout      = 30 * time.Second
 	slowLinkDuration = time.Minute
+	// suspensionDuration applies only with ReaderOptions.SuspendsSilentSources.
+	suspensionDuration = 2 * time.Minute
 )
 
 var errTimeout = errors.New("timed out")
@@ -32,23 +34,46 @@ type sourceList struct {
 	mutex         sync.Mutex
 	sources       []*Source
 	slowLinkUntil time.Time
+	// suspendedUntil is nil unless sources are suspended after longTimeout.
+	suspendedUntil map[*Source]time.Time
 }
 
-func newSourceList(sources []Source) *sourceList {
+func newSourceList(sources []Source, suspendsSilentSources bool) *sourceList {
 	list := new(sourceList)
+	if suspendsSilentSources {
+		list.suspendedUntil = make(map[*Source]time.Time)
+	}
 	for _, source := range sources {
 		list.sources = append(list.sources, &source)
 	}
 	return list
 }
 
+// listSources omits the suspended sources.
 func (l *sourceList) listSources() (sources []Source) {
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for _, source := range l.sources {
-		sources = append(sources, *source)
+	all := slices.Clone(l.sources)
+	l.mutex.Unlock()
+	for _, source := range all {
+		if !l.isSuspended(source) {
+			sources = append(sources, *source)
+		}
 	}
 	return sources
+}
+
+func (l *sourceList) isSuspended(source *Source) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return time.Now().Before(l.suspendedUntil[source])
+}
+
+func (l *sourceList) suspendSource(source *Source) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.suspendedUntil != nil {
+		l.suspendedUntil[source] = time.Now().Add(suspensionDuration)
+	}
 }
 
 // unavailableError is the ErrUnavailable of sourceList.try. It does not unwrap to its causes, which concern single sources.
@@ -148,6 +173,10 @@ func (l *sourceList) try(ctx context.Context, subject string, attempt func(*time
 	for passIndex, timeout := range timeouts {
 		var timedOut []*Source
 		for _, source := range candidates {
+			if l.isSuspended(source) {
+				unavailable.causes = append(unavailable.causes, fmt.Errorf("%s: %w", *source, requestError{errTimeout}))
+				continue
+			}
 			timed := &timedSource{source: *source, timeout: timeout}
 			err := attempt(timed)
 			if err != nil && ctx.Err() != nil {
@@ -163,6 +192,9 @@ func (l *sourceList) try(ctx context.Context, subject string, attempt func(*time
 			case errors.Is(err, errTimeout) && timeout < longTimeout:
 				timedOut = append(timedOut, source)
 			default:
+				if errors.Is(err, errTimeout) {
+					l.suspendSource(source)
+				}
 				unavailable.causes = append(unavailable.causes, fmt.Errorf("%s: %w", *source, err))
 			}
 		}

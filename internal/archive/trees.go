@@ -49,10 +49,18 @@ func (r *Reader) readGroups(ctx context.Context, tree hashTree, leafIndex uint64
 		group, isCached := r.groups.Get(key)
 		if !isCached {
 			name, offset := tree.directory.LocateNode(key.level, nodeIndex&^uint64(nodeCount-1))
+			joined := make([]byte, nodeCount*protocol.HashSize)
 			err := r.proofSources.try(ctx, "the block hashes of ledger "+r.options.Identity.LedgerID, func(source *timedSource) (err error) {
-				group, err = readGroup(ctx, source, name, offset, nodeCount, root)
+				group, err = readGroup(ctx, source, name, offset, root, joined)
 				return err
 			})
+			if HasEverySourceAnswered(err) && key.level > 0 {
+				remainingCount := maxJoinedGroups
+				computed, isComplete := r.computeMissingNodes(ctx, tree.directory, key.level, nodeIndex&^uint64(nodeCount-1), joined, &remainingCount)
+				if isComplete && protocol.ComputeMerkleRoot(computed) == root {
+					group, err = computed, nil
+				}
+			}
 			if err != nil {
 				return nil, err
 			}
@@ -64,13 +72,20 @@ func (r *Reader) readGroups(ctx context.Context, tree hashTree, leafIndex uint64
 	return groups, nil
 }
 
-func readGroup(ctx context.Context, source *timedSource, name string, offset int64, nodeCount int, root protocol.Hash) ([]protocol.Hash, error) {
-	encoded, err := source.read(ctx, name, offset, int64(nodeCount)*protocol.HashSize)
+// readGroup returns the nodes at offset that have root. joined has their size. It collects the nodes of the sources that lack
+// some, so that sources with different gaps complete each other.
+func readGroup(ctx context.Context, source *timedSource, name string, offset int64, root protocol.Hash, joined []byte) ([]protocol.Hash, error) {
+	nodeCount := len(joined) / protocol.HashSize
+	encoded, err := source.read(ctx, name, offset, int64(len(joined)))
 	if err != nil {
 		return nil, &FileError{Name: name, Err: err}
 	}
 	group, isComplete := layout.DecodeNodes(encoded, nodeCount)
 	if !isComplete {
+		joinNodes(joined, encoded)
+		if group, isComplete = layout.DecodeNodes(joined, nodeCount); isComplete && protocol.ComputeMerkleRoot(group) == root {
+			return group, nil
+		}
 		return nil, &FileError{Name: name, Err: missingError(fmt.Sprintf("the file lacks some of %d hashes at offset %d", nodeCount, offset))}
 	}
 	if protocol.ComputeMerkleRoot(group) != root {

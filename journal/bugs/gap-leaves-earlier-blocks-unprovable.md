@@ -13,4 +13,4 @@ The validators still had them. Parent hashes cannot cross a gap either.
 **Test.** `TestFilledHashesProveTheBlocksBeforeAGap` and `TestGatewayCopiesVersion4HistoryFromAMirrorByTheAccumulator`. The tester's script showed the bug in two runs of two, and passed one of one with the fix.
 The validator's call has no test of its own.
 
-**Limit.** One source must have a whole group of 64 hashes. A node with a retention copies none below that retention.
+**Limit.** One source had to have a whole group of 64 hashes, until [a later fix](hashes-split-between-archives.md). A node with a retention copies none below that retention.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/proofrelay/proofrelay/internal/archive"
 	"github.com/proofrelay/proofrelay/internal/archive/layout"
@@ -21,6 +22,9 @@ func (s *Store) Fill(ctx context.Context, reader *archive.Reader, anchor *archiv
 
 // FillBeyondClaims is Fill that then also asks for the heights that no source claims. A periodic copy takes over the
 // manifest of a node that has lost its history, and keeps that history's segments.
+//
+// Its reader may have to follow parent hashes to each unsealed block before the accumulator. It therefore copies those by
+// segment, newest first, so that an interrupted call keeps its progress.
 func (s *Store) FillBeyondClaims(ctx context.Context, reader *archive.Reader, anchor *archive.Anchor, heights eventlog.HeightRange) error {
 	return s.fillHeights(ctx, reader, anchor, heights, true)
 }
@@ -38,7 +42,11 @@ func (s *Store) fillHeights(ctx context.Context, reader *archive.Reader, anchor 
 	var unavailableErr error
 	// Each claim is followed by itself, so a false one cannot hide a true one.
 	manifests := reader.ReadManifests(ctx)
+	var lastSplitHeight uint64
 	if triesUnclaimed {
+		if anchor.Seal.LeafCount == 0 {
+			lastSplitHeight = anchor.GetLastOldHeight()
+		}
 		unclaimed := eventlog.Ranges{heights}
 		for _, manifest := range manifests {
 			unclaimed = unclaimed.Overlap(eventlog.Ranges(manifest.Blocks).Complement(heights))
@@ -46,7 +54,7 @@ func (s *Store) fillHeights(ctx context.Context, reader *archive.Reader, anchor 
 		manifests = append(manifests, &layout.Manifest{Blocks: layout.Heights(unclaimed), Commits: layout.Heights(unclaimed)})
 	}
 	for _, manifest := range manifests {
-		err := s.fillClaimed(ctx, reader, anchor, heights, manifest)
+		err := s.fillClaimed(ctx, reader, anchor, heights, manifest, lastSplitHeight)
 		if err != nil && !errors.Is(err, archive.ErrUnavailable) {
 			return cmp.Or(err, s.Sync())
 		}
@@ -61,16 +69,39 @@ func (s *Store) fillHeights(ctx context.Context, reader *archive.Reader, anchor 
 	return nil
 }
 
-func (s *Store) fillClaimed(ctx context.Context, reader *archive.Reader, anchor *archive.Anchor, heights eventlog.HeightRange, manifest *layout.Manifest) error {
-	blockErr := copyRanges(s.GetRanges().Complement(heights).Overlap(eventlog.Ranges(manifest.Blocks)), func(heights eventlog.HeightRange) error {
-		return reader.ScanBlocks(ctx, anchor, heights, protocol.ListEventKinds(), s.Append)
-	})
-	if blockErr != nil && !errors.Is(blockErr, archive.ErrUnavailable) {
-		return blockErr
+// fillClaimed first copies the commits that an interrupted call has left, because a block is served only with its commit.
+func (s *Store) fillClaimed(ctx context.Context, reader *archive.Reader, anchor *archive.Anchor, heights eventlog.HeightRange, manifest *layout.Manifest, lastSplitHeight uint64) error {
+	copyCommits := func(bounds eventlog.Ranges) error {
+		unsigned := s.GetSignedRanges().Complement(heights).Overlap(s.GetRanges()).Overlap(bounds)
+		return copyRanges(unsigned.Overlap(eventlog.Ranges(manifest.Commits)), func(heights eventlog.HeightRange) error {
+			return reader.ScanCommits(ctx, anchor, heights, s.AppendCommit)
+		})
 	}
-	unsigned := s.GetSignedRanges().Complement(heights).Overlap(s.GetRanges())
-	commitErr := copyRanges(unsigned.Overlap(eventlog.Ranges(manifest.Commits)), func(heights eventlog.HeightRange) error {
-		return reader.ScanCommits(ctx, anchor, heights, s.AppendCommit)
-	})
-	return cmp.Or(commitErr, blockErr)
+	missing := s.GetRanges().Complement(heights).Overlap(eventlog.Ranges(manifest.Blocks))
+	var unavailableErr error
+	for _, copyPart := range []func() error{
+		func() error { return copyCommits(s.GetRanges()) },
+		func() error {
+			return copyRanges(splitBySegment(missing, lastSplitHeight), func(heights eventlog.HeightRange) error {
+				return reader.ScanBlocks(ctx, anchor, heights, protocol.ListEventKinds(), s.Append)
+			})
+		},
+		func() error { return copyCommits(missing) },
+	} {
+		err := copyPart()
+		if err != nil && !errors.Is(err, archive.ErrUnavailable) {
+			return err
+		}
+		unavailableErr = cmp.Or(unavailableErr, err)
+	}
+	return unavailableErr
+}
+
+// splitBySegment returns ranges with the heights up to lastHeight in parts of one segment each.
+func splitBySegment(ranges eventlog.Ranges, lastHeight uint64) (parts []eventlog.HeightRange) {
+	split := eventlog.HeightRange{First: 1, Last: lastHeight}
+	for _, heights := range ranges.Intersect(split) {
+		parts = slices.AppendSeq(parts, layout.SplitBySegment(heights))
+	}
+	return append(parts, ranges.Subtract(split)...)
 }

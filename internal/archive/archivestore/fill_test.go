@@ -7,11 +7,14 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/internal/archive"
+	"github.com/proofrelay/proofrelay/internal/archive/archivestore"
 	"github.com/proofrelay/proofrelay/internal/archive/archivetest"
 	"github.com/proofrelay/proofrelay/internal/archive/layout"
 	"github.com/proofrelay/proofrelay/internal/eventlog"
@@ -56,4 +59,59 @@ func TestFillCopiesEveryBlockBetweenMissingSegments(t *testing.T) {
 			require.Less(t, failureCount.Load(), int64(600))
 		}
 	}
+}
+
+// interruptAfter returns a source that cancels the context once it has answered requestCount requests for segments.
+func interruptAfter(t *testing.T, source archive.Source, requestCount int64) (context.Context, archive.Source) {
+	ctx, cancel := context.WithCancel(t.Context())
+	t.Cleanup(cancel)
+	var answeredCount atomic.Int64
+	return ctx, filteredSource{source, func(ctx context.Context, name string) error {
+		if strings.HasSuffix(name, layout.SealedSuffix) && answeredCount.Add(1) > requestCount {
+			cancel()
+		}
+		return ctx.Err()
+	}}
+}
+
+func TestInterruptedFillsStoreSignedBlocksBeforeTheGapIsComplete(t *testing.T) {
+	// The second chain has neither an accumulator nor a seal, so a block needs every later header.
+	for _, activationHeight := range []uint64{1, 0} {
+		long := archivetest.NewChain(archivetest.Options{ActivationHeight: activationHeight})
+		heights := eventlog.HeightRange{First: 1, Last: 12 * layout.SegmentBlocks}
+		var stores [2]*archivestore.Store
+		for index := range stores {
+			var err error
+			stores[index], err = archivestore.Open(vfs.NewMem(), "archive", long.Identity)
+			require.NoError(t, err)
+			require.NoError(t, stores[index].SetFirstHeight(activationHeight))
+		}
+		appendBlocks(t, stores[0], long.AppendBlocks(int(heights.Last)))
+		for range 2 {
+			ctx, mirror := interruptAfter(t, stores[0], 6)
+			require.ErrorIs(t, stores[1].FillBeyondClaims(ctx, newReader(mirror), long.Anchor, heights), context.Canceled)
+		}
+		require.GreaterOrEqual(t, stores[1].GetSignedRanges().Count(), uint64(layout.SegmentBlocks), "activation height %d", activationHeight)
+	}
+}
+
+func TestSilentSourceDelaysAFillOnlyOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		old := appendBlocks(t, openStore(t, vfs.NewMem()), blocks)
+		require.NoError(t, old.DropBelow(blockCount))
+		appendBlocks(t, old, blocks[:20])
+		silent := filteredSource{old, func(ctx context.Context, _ string) error {
+			<-ctx.Done()
+			return ctx.Err()
+		}}
+		reader := archive.NewReader(archive.ReaderOptions{
+			Identity: chain.Identity, Sources: []archive.Source{silent, old}, CheckCommit: chain.CheckCommit, SuspendsSilentSources: true,
+		})
+		store, startedAt := openStore(t, vfs.NewMem()), time.Now()
+		for _, gap := range []eventlog.HeightRange{{First: 90, Last: 120}, {First: 60, Last: 80}, {First: 30, Last: 50}} {
+			require.ErrorIs(t, store.FillBeyondClaims(t.Context(), reader, chain.Anchor, gap), archive.ErrUnavailable)
+		}
+		require.NoError(t, store.FillBeyondClaims(t.Context(), reader, chain.Anchor, eventlog.HeightRange{First: 1, Last: 20}))
+		require.Less(t, time.Since(startedAt), time.Minute)
+	})
 }

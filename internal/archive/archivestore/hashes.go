@@ -2,6 +2,7 @@ package archivestore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -98,6 +99,59 @@ func (s *Store) writeLeaves(firstIndex uint64, hashes []protocol.Hash) (err erro
 	defer s.writeMutex.Unlock()
 	for index := 0; index < len(hashes) && err == nil; index++ {
 		err = s.files.writeLeaf(layout.AccumulatorTree, firstIndex+uint64(index), hashes[index])
+	}
+	return err
+}
+
+// restoreLostHashes computes again the missing nodes of the accumulator in and above the file of leaves at fileIndex, as far
+// as the store has their blocks. A deleted or truncated file would otherwise wait for the scrub of each of its segments.
+func (s *Store) restoreLostHashes(fileIndex uint64) (hasRestored bool, _ error) {
+	firstHeight, stored := s.firstHeight.Load(), s.GetRanges()
+	firstLeaf, endLeaf := fileIndex*layout.HashesPerFile, (fileIndex+1)*layout.HashesPerFile
+	for level := 0; level < 64; level += layout.LevelStride {
+		name, offset := layout.AccumulatorTree.LocateNode(level, firstLeaf>>level)
+		nodes := make([]byte, max(layout.HashesPerFile>>level, 1)*protocol.HashSize)
+		content, err := s.files.readRange(name, offset, int64(len(nodes)))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return hasRestored, err
+		}
+		copy(nodes, content)
+		for leafIndex := firstLeaf; leafIndex < endLeaf; leafIndex, nodes = leafIndex+1<<level, nodes[protocol.HashSize:] {
+			height := firstHeight + leafIndex
+			heights, isStored := stored.FindRange(height)
+			// A node above the leaves exists only once its last leaf does.
+			if !protocol.Hash(nodes).IsZero() || !isStored || heights.Last < firstHeight+(leafIndex|(1<<level-1)) {
+				continue
+			}
+			if header, err := s.GetHeader(height); err == nil {
+				if err := s.AppendCommit(header); err != nil {
+					return hasRestored, err
+				}
+				hasRestored = hasRestored || level == 0
+			}
+		}
+	}
+	return hasRestored, nil
+}
+
+// hashScrub visits the files of leaves from the newest to the oldest, and then starts again.
+type hashScrub struct {
+	// endIndex is the index of the file that was visited last.
+	endIndex uint64
+}
+
+// scrubHashes calls restoreLostHashes for the newest file, and then for the next older ones until one is complete.
+func (s *Store) scrubHashes(ctx context.Context, scrub *hashScrub) error {
+	firstHeight, stored := s.firstHeight.Load(), s.GetRanges()
+	if firstHeight == 0 || len(stored) == 0 || stored[len(stored)-1].Last < firstHeight {
+		return nil
+	}
+	newestIndex := (stored[len(stored)-1].Last - firstHeight) / layout.HashesPerFile
+	_, err := s.restoreLostHashes(newestIndex)
+	scrub.endIndex = cmp.Or(scrub.endIndex, newestIndex)
+	for hasRestored := true; hasRestored && err == nil && scrub.endIndex > 0 && ctx.Err() == nil; {
+		scrub.endIndex--
+		hasRestored, err = s.restoreLostHashes(scrub.endIndex)
 	}
 	return err
 }

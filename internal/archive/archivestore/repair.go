@@ -61,15 +61,19 @@ func (s *Store) CheckSegment(ctx context.Context, height uint64) (damaged eventl
 	return damaged, s.removeDamagedBalances(ctx, segment)
 }
 
-// RunScrub calls CheckSegment for one old segment after another, until ctx ends or the disk fails. It calls report
-// with the heights that it has removed.
+// RunScrub calls CheckSegment for one old segment after another, and restores lost hashes, until ctx ends or the disk fails. It
+// calls report with the heights that it has removed.
 func (s *Store) RunScrub(ctx context.Context, report func(damaged eventlog.Ranges)) error {
 	// The start is random, so that a node that restarts often still reaches every segment.
 	var height uint64
 	if stored := s.GetRanges(); len(stored) > 0 {
 		height = rand.Uint64N(stored[len(stored)-1].Last)
 	}
+	var hashes hashScrub
 	for pause := minScrubPause; poll.Sleep(ctx, pause) == nil; {
+		if err := s.scrubHashes(ctx, &hashes); err != nil && !errors.Is(err, syscall.EMFILE) {
+			return err
+		}
 		stored := s.GetRanges()
 		if len(stored) == 0 {
 			continue

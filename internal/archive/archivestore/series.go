@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -327,7 +328,9 @@ func (s *series) readRecord(height uint64, read func(io.ReaderAt, layout.Extent)
 		defer file.Close()
 		err = read(file, extent)
 	}
-	if !errors.Is(err, ErrDamaged) {
+	if errors.Is(err, syscall.EIO) { // An unreadable sector. The repair writes a new file, so a failed disk still stops the node.
+		err = fmt.Errorf("%w: %s", ErrDamaged, err.Error())
+	} else if !errors.Is(err, ErrDamaged) {
 		return err
 	}
 	s.addSuspect(height)

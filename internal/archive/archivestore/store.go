@@ -81,7 +81,7 @@ func (s *Store) recoverFiles() (err error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	// A lost or damaged manifest is written again, and SetFirstHeight then recomputes the hashes.
+	// A lost or damaged manifest is written again.
 	var mismatchErr error
 	if manifest := layout.DecodeStoredManifest(encoded); manifest != nil {
 		if mismatchErr = manifest.Check(s.identity); manifest.FormatVersion != layout.FormatVersion {
@@ -121,8 +121,13 @@ func (s *Store) SetFirstHeight(firstHeight uint64) error {
 	defer s.writeMutex.Unlock()
 	defer s.heads.Clear()
 	stored := s.GetRanges().Intersect(eventlog.HeightRange{First: firstHeight, Last: math.MaxUint64})
+	// Only splitHeader stores a commit, so after the loss of the manifest those blocks are converted already.
+	unsplit := stored
+	if s.firstHeight.Load() == 0 {
+		unsplit = stored.Overlap(s.commits.getRanges().Complement(eventlog.HeightRange{First: firstHeight, Last: math.MaxInt64}))
+	}
 	// The commits are stored apart, and read from there, before any record loses its own.
-	err := s.visitHeaders(stored, func(header *lightclient.Header) error {
+	err := s.visitHeaders(unsplit, func(header *lightclient.Header) error {
 		_, err := s.splitHeader(firstHeight, header)
 		return err
 	})
@@ -133,7 +138,11 @@ func (s *Store) SetFirstHeight(firstHeight uint64) error {
 	if err := s.syncFiles(); err != nil {
 		return err
 	}
-	return cmp.Or(s.visitHeaders(stored, s.removeInlineVotes), s.syncFiles())
+	var unsealed eventlog.Ranges
+	for height := range s.blocks.partials {
+		unsealed = unsealed.Union(layout.GetSegmentHeights(height))
+	}
+	return cmp.Or(s.visitHeaders(stored.Overlap(unsealed), s.removeInlineVotes), s.syncFiles())
 }
 
 // visitHeaders skips damaged blocks, which their repair stores in the current form.

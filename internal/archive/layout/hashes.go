@@ -14,8 +14,8 @@ const (
 	LevelStride = 6
 	// GroupSize is the number of nodes below one node of the next stored level.
 	GroupSize = 1 << LevelStride
-	// hashesPerFile is a multiple of GroupSize.
-	hashesPerFile = 16384
+	// HashesPerFile is a multiple of GroupSize.
+	HashesPerFile = 16384
 )
 
 // Tree is the directory of a Merkle tree.
@@ -34,7 +34,7 @@ func FormatSealIndexName(seal protocol.HistorySeal) string {
 
 // LocateNode returns the file and offset of the node at nodeIndex of level, a multiple of LevelStride.
 func (t Tree) LocateNode(level int, nodeIndex uint64) (name string, offset int64) {
-	return fmt.Sprintf("%s/%d/%06d.hashes", t, level, nodeIndex/hashesPerFile), int64(nodeIndex%hashesPerFile) * protocol.HashSize
+	return fmt.Sprintf("%s/%d/%06d.hashes", t, level, nodeIndex/HashesPerFile), int64(nodeIndex%HashesPerFile) * protocol.HashSize
 }
 
 // DecodeNodes parses consecutive nodes. isComplete is false unless encoded has nodeCount known ones.

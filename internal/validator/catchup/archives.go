@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/proofrelay/proofrelay/internal/archive"
@@ -22,7 +23,6 @@ import (
 const (
 	// requiredCopyCount applies if at least that many archives are listed.
 	requiredCopyCount    = 2
-	maxArchiveTurn       = time.Minute
 	archiveCheckInterval = time.Second
 	// archiveRetryPause follows a failed check, which may have downloaded most of a segment.
 	archiveRetryPause = 30 * time.Second
@@ -50,8 +50,8 @@ func (a Archives) buildAnchor() (*archive.Anchor, error) {
 }
 
 // buildReaderOptions returns options that verify blocks from sources, and their commits.
-func (a Archives) buildReaderOptions(options Options, sources ...archive.Source) (archive.ReaderOptions, error) {
-	validatorSets, err := loadValidatorSets(options)
+func (a Archives) buildReaderOptions(options Options, sources ...archive.Source) archive.ReaderOptions {
+	var validatorSets sync.Map
 	identity := options.Genesis.HostIdentity()
 	return archive.ReaderOptions{
 		Identity: identity, Sources: sources, ProofSources: append([]archive.Source{options.Store.GetArchive()}, a.Sources...),
@@ -64,39 +64,18 @@ func (a Archives) buildReaderOptions(options Options, sources ...archive.Source)
 			return err
 		},
 		CheckCommit: func(_ context.Context, header *lightclient.Header) error {
-			signers := validatorSets[header.ValidatorsHash()]
-			if signers == nil {
-				return fmt.Errorf("no stored change leads to validator set %s", header.ValidatorsHash())
+			if signers, isCached := validatorSets.Load(header.ValidatorsHash()); isCached {
+				return header.Verify(identity, signers.(protocol.ValidatorSet))
 			}
+			loaded, err := loadValidatorSets(options)
+			signers := loaded[header.ValidatorsHash()]
+			if signers == nil {
+				return cmp.Or(err, fmt.Errorf("no stored change leads to validator set %s", header.ValidatorsHash()))
+			}
+			validatorSets.Store(header.ValidatorsHash(), signers)
 			return header.Verify(identity, signers)
 		},
-	}, err
-}
-
-// fillGaps copies missing blocks for one turn. It returns only errors of the store.
-func (a Archives) fillGaps(ctx context.Context, options Options) (hasProgressed bool, err error) {
-	gaps := options.Store.ListHistoryGaps()
-	if len(a.Sources) == 0 || len(gaps) == 0 {
-		return false, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, maxArchiveTurn)
-	defer cancel()
-	readerOptions, err := a.buildReaderOptions(options, a.Sources...)
-	if err != nil {
-		return false, err
-	}
-	anchor, err := a.buildAnchor()
-	if err == nil {
-		err = options.Store.FillFromArchives(ctx, archive.NewReader(readerOptions), anchor)
-	}
-	if err != nil {
-		options.Logger.Debug("fetching history from archives failed", "error", err)
-	}
-	filled := gaps.Overlap(options.Store.GetHistoryRanges())
-	if len(filled) > 0 {
-		options.Logger.Info("fetched missing history from archives", "heights", filled.String())
-	}
-	return len(filled) > 0, options.Store.Err()
 }
 
 // StoreSeals writes the tree of each seal that governance makes, until ctx ends. It needs only Genesis, Store and Logger of options.
@@ -167,8 +146,7 @@ func (a Archives) verifyCopy(ctx context.Context, options Options, source archiv
 	if err != nil {
 		return err
 	}
-	readerOptions, err := a.buildReaderOptions(options, source)
-	reader := archive.NewReader(readerOptions)
+	reader := archive.NewReader(a.buildReaderOptions(options, source))
 	for index := 0; index < len(ranges) && err == nil; index++ {
 		var unsigned eventlog.Ranges
 		err = reader.ScanBlocks(ctx, anchor, ranges[index], protocol.ListEventKinds(), func(block *archive.Block) error {

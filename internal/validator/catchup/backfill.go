@@ -23,7 +23,7 @@ const (
 	maxBackfillPause = 30 * time.Second
 	// maxBackfillTurn ends the turn of a peer that sends one block's bodies slowly.
 	maxBackfillTurn = 15 * time.Second
-	// archiveRetryFactor limits failed turns of the archives to about a tenth of the time.
+	// archiveRetryFactor limits failed attempts with the archives to about a tenth of the time.
 	archiveRetryFactor = 10
 )
 
@@ -31,7 +31,8 @@ const (
 // from peers, until ctx ends. It needs only Genesis, Mesh, Store and Logger of options.
 func BackfillHistory(ctx context.Context, options Options, archives Archives) error {
 	pause := minBackfillPause
-	// An archive that does not answer costs a timeout, so peers get the turns after a failure.
+	download := newArchiveDownload(options, archives)
+	// An archive that does not answer costs a timeout, so after a failure peers get the turns while they supply blocks.
 	var nextArchiveTurn time.Time
 	for poll.Sleep(ctx, pause) == nil {
 		gaps := options.Store.ListHistoryGaps()
@@ -39,7 +40,7 @@ func BackfillHistory(ctx context.Context, options Options, archives Archives) er
 		var hasProgressed bool
 		var err error
 		if len(gaps) > 0 && startedAt.After(nextArchiveTurn) {
-			hasProgressed, err = archives.fillGaps(ctx, options)
+			hasProgressed, err = download.fillGaps(ctx)
 			nextArchiveTurn = time.Now()
 			if !hasProgressed {
 				nextArchiveTurn = nextArchiveTurn.Add(archiveRetryFactor * time.Since(startedAt))
@@ -59,7 +60,7 @@ func BackfillHistory(ctx context.Context, options Options, archives Archives) er
 		if pause < maxBackfillPause && 2*pause >= maxBackfillPause {
 			options.Logger.Warn("no peer or archive supplies the missing history; retrying in the background", "heights", gaps.String())
 		}
-		pause = min(2*pause, maxBackfillPause)
+		pause, nextArchiveTurn = min(2*pause, maxBackfillPause), time.Time{}
 	}
 	return nil
 }

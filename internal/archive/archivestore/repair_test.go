@@ -1,0 +1,81 @@
+package archivestore_test
+
+import (
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/internal/archive/archivestore"
+	"github.com/proofrelay/proofrelay/internal/archive/archivetest"
+	"github.com/proofrelay/proofrelay/internal/archive/layout"
+	"github.com/proofrelay/proofrelay/internal/eventlog"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+func TestScrubRestoresLostHashesInItsFirstStep(t *testing.T) {
+	long := archivetest.NewChain(archivetest.Options{ActivationHeight: 1})
+	stored := long.AppendBlocks(2*layout.SegmentBlocks - 27)
+	for _, level := range []int{0, layout.LevelStride} {
+		synctest.Test(t, func(t *testing.T) {
+			memory := vfs.NewMem()
+			store := appendBlocks(t, openStore(t, memory), stored)
+			require.NoError(t, store.Sync())
+			// The lost hashes are those of the newest segment, which is partial.
+			name, offset := layout.AccumulatorTree.LocateNode(level, layout.SegmentBlocks>>level)
+			intact := readFile(t, store, name)
+			writeFile(t, memory, name, readFile(t, store, name)[:offset])
+			go func() { _ = store.RunScrub(t.Context(), func(eventlog.Ranges) {}) }()
+			time.Sleep(15 * time.Second)
+			require.Equal(t, len(intact)/protocol.HashSize, len(readFile(t, store, name))/protocol.HashSize)
+			require.Equal(t, intact, readFile(t, store, name))
+		})
+	}
+}
+
+func TestLostManifestMakesNoStartReadEveryBlock(t *testing.T) {
+	memory := vfs.NewMem()
+	require.NoError(t, appendBlocks(t, openStore(t, memory), blocks).Close())
+	require.NoError(t, memory.Remove("archive/"+layout.ManifestName))
+	var readCount atomic.Int64
+	store := openStore(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, layout.SealedSuffix) {
+			readCount.Add(1)
+		}
+		return nil
+	})))
+	require.Zero(t, readCount.Load())
+	requireComplete(t, store, appendBlocks(t, openStore(t, vfs.NewMem()), blocks))
+}
+
+func TestUnreadableSectorBecomesAGapThatFillCloses(t *testing.T) {
+	const height = 70
+	reference := appendBlocks(t, openStore(t, vfs.NewMem()), blocks)
+	table, err := layout.DecodeTable(readFile(t, reference, segmentName), height)
+	require.NoError(t, err)
+	memory := vfs.NewMem()
+	require.NoError(t, appendBlocks(t, openStore(t, memory), blocks).Close())
+	injector := &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		isInSegment := strings.Contains(operation.Path, layout.Blocks.FormatSegmentName(height, ""))
+		if operation.Kind == errorfs.OpFileReadAt && isInSegment && operation.Offset == table.GetExtent(height).Offset {
+			return syscall.EIO
+		}
+		return nil
+	})}
+	injector.On()
+	store := openStore(t, errorfs.Wrap(memory, injector))
+	_, err = store.ReadEvents(height)
+	require.ErrorIs(t, err, archivestore.ErrDamaged)
+	damaged, err := store.RemoveDamaged()
+	require.NoError(t, err)
+	require.Equal(t, eventlog.Ranges{{First: height, Last: height}}, damaged)
+	require.NoError(t, store.Fill(t.Context(), newReader(reference), chain.Anchor, allHeights))
+	injector.Off() // The complete segment is a new file.
+	requireComplete(t, store, reference)
+}
