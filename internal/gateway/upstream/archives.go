@@ -35,7 +35,7 @@ func (s *Source) OpenArchives(ctx context.Context, gateways []archive.Source, ch
 	options := s.BuildArchiveOptions()
 	mirrorCount := len(options.Sources) - len(s.Endpoints())
 	sources := slices.Insert(options.Sources, mirrorCount, gateways...)
-	options.Sources = nil
+	options.Sources, options.SuspendsSilentSources = nil, true
 	options.CheckCommit = func(_ context.Context, header *lightclient.Header) error { return s.checkCommit(changes, header) }
 	ctx, cancel := context.WithTimeout(ctx, manifestTimeout)
 	defer cancel()
