@@ -99,7 +99,7 @@ func NewServer(options Options) (*Server, error) {
 // listener and all connections, and returns nil.
 func (s *Server) Serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
 	s.httpServer.Handler = s.Admission.TrackDeliveries(handler)
-	listener = admission.NewPacedListener(s.traffic.WrapListener(listener))
+	listener = s.Admission.LimitConnectRate(s.traffic.WrapListener(listener))
 	s.httpServer.BaseContext = func(net.Listener) context.Context { return ctx }
 	if s.certificate != nil {
 		renewalCtx, cancel := context.WithCancel(ctx)

@@ -19,11 +19,13 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
 	"net/netip"
 	"runtime"
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
@@ -79,19 +81,27 @@ type Options struct {
 	operator *operator.Operator
 	// getRunQueueLength, if set, replaces capacity.CountRunnableGoroutines.
 	getRunQueueLength func() int
+	// filesystem, if set, replaces vfs.Default for the indexes and archives.
+	filesystem vfs.FS
+	// editLimits, if set, changes the limits of each listener.
+	editLimits func(*admission.Limits)
+	// inspectRouter, if set, gets each router of the listeners, before its routes are complete.
+	inspectRouter func(*http.ServeMux)
 }
 
 // Run serves until ctx ends, and then returns nil, or until the disk or a listener fails.
 func Run(ctx context.Context, options Options) error {
-	listener, err := openListener(ctx, options.ListenAddress)
+	listener, err := OpenListener(ctx, options.ListenAddress)
 	if err != nil {
 		return err
 	}
 	return Serve(ctx, listener, options)
 }
 
-func openListener(ctx context.Context, address string) (net.Listener, error) {
-	// Both defaults add system calls to every connection. Timeouts already find dead peers.
+// OpenListener returns the listener that Run passes to Serve.
+func OpenListener(ctx context.Context, address string) (net.Listener, error) {
+	// Both defaults add system calls to every connection. Timeouts already find dead peers. Linux 5.15 also refuses
+	// TCP_NODELAY on a Multipath TCP socket.
 	listenConfig := net.ListenConfig{KeepAlive: -1}
 	listenConfig.SetMultipathTCP(false)
 	return listenConfig.Listen(ctx, "tcp", address)
@@ -189,13 +199,13 @@ func runServices(ctx context.Context, listener net.Listener, options Options, mi
 	}
 	var metricsListener, relayListener net.Listener
 	if options.MetricsAddress != "" {
-		if metricsListener, err = openListener(ctx, options.MetricsAddress); err != nil {
+		if metricsListener, err = OpenListener(ctx, options.MetricsAddress); err != nil {
 			return err
 		}
 		defer metricsListener.Close()
 	}
 	if options.RelayListenAddress != "" {
-		if relayListener, err = openListener(ctx, options.RelayListenAddress); err != nil {
+		if relayListener, err = OpenListener(ctx, options.RelayListenAddress); err != nil {
 			return err
 		}
 	}
@@ -225,6 +235,9 @@ func runServices(ctx context.Context, listener net.Listener, options Options, mi
 }
 
 func newServer(options Options, listenerName string, limits admission.Limits) (*apiserver.Server, error) {
+	if options.editLimits != nil {
+		options.editLimits(&limits)
+	}
 	return apiserver.NewServer(apiserver.Options{
 		ListenerName:       listenerName,
 		Limits:             limits,

@@ -74,7 +74,7 @@ func (r *routes) buildHandlers(walletServer, relayServer *apiserver.Server, limi
 	origins := apiserver.NewCORSPolicy(r.options.CORSOrigins)
 
 	// handlers knows what each path does, and a router which paths a listener has, and their memory budgets.
-	handlers := http.NewServeMux()
+	handlers := r.newServeMux()
 	handlers.Handle(proofrelayv1connect.NewGatewayServiceHandler(gatewayService, walletServer.BuildHandlerOptions(maxRequestBytes, 1)))
 	restAPI.RegisterRoutes(handlers)
 	handlers.Handle(walletsocket.Pattern, walletsocket.NewHandler(r.ctx, walletsocket.Options{
@@ -125,6 +125,14 @@ func (r *routes) startOperator(gatewayService *service.Gateway, wallets router) 
 	wallets.Handle(proofrelayv1connect.GatewayServiceConfirmSubmissionsProcedure, wallets.server.Admission.WrapHandler(operatorClass, handler))
 }
 
+func (r *routes) newServeMux() *http.ServeMux {
+	mux := http.NewServeMux()
+	if r.options.inspectRouter != nil {
+		r.options.inspectRouter(mux)
+	}
+	return mux
+}
+
 // router is the handler of one listener.
 type router struct {
 	*http.ServeMux
@@ -134,7 +142,7 @@ type router struct {
 
 // newRouter returns a router with the API of each ledger.
 func (r *routes) newRouter(server *apiserver.Server, classes apiserver.Classes, handlers http.Handler) router {
-	mux := http.NewServeMux()
+	mux := r.newServeMux()
 	for index, ledger := range r.ledgers {
 		ledgerService := service.NewLedger(ledger)
 		mux.Handle("/"+ledger.ID()+"/", http.StripPrefix("/"+ledger.ID(), server.NewLedgerRouter(apiserver.LedgerRoutes{

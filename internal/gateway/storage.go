@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"path/filepath"
 	"time"
@@ -39,7 +40,7 @@ func openStorage(options Options, ledgers *mirror.Options) (closeAll func() erro
 		}
 	}
 	ledgers.Indexes, err = index.OpenPair(index.Options{
-		Filesystem: vfs.Default, Directory: options.Directory, Route: route,
+		Filesystem: cmp.Or(options.filesystem, vfs.Default), Directory: options.Directory, Route: route,
 		NetworkID: network.NetworkID, GenesisVersion: network.GenesisVersion, Logger: options.Logger,
 	})
 	if err != nil {

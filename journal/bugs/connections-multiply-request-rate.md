@@ -18,8 +18,7 @@ connections that behave like its own. A validator does not read a connection for
 - A flood that imitates the other clients of its address shares their bucket. The server cannot tell 10,000 wallets behind one address from one client that
   reconnects 10,000 times, so it must refuse some of both or bound neither. The refusals are retryable.
   `TestKnownBugFloodOfShortConnectionsRefusesNewClientsOfItsAddress` shows it.
-- A connection's handshake and first refusal have no limit per address. Only a gateway sheds handshakes when it lacks CPU time.
-  That first request also escapes a gateway's `AddressIntakeRate`.
+- A connection's handshake and first refusal had no limit per address. [They now have one](../every-request-is-charged.md#handshakes).
 - Each address has its own quota. A total bound needs a fair scheduler of reads and handshakes among addresses, which was not built.
 
 **A failed attempt.** A request that finds both buckets empty waited up to 1 s for a token instead of being refused. That passes the test, whose flood waits for each answer.

@@ -16,6 +16,7 @@ import (
 	"hash/maphash"
 	"net/http"
 	"net/netip"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -48,6 +49,8 @@ type Limits struct {
 	AddressRequestRate int
 	// AddressIntakeRate, unless 0, paces the reading of one address's requests, refused ones included.
 	AddressIntakeRate int
+	// AddressConnectRate, unless 0, paces the new connections of one address, before their TLS handshakes.
+	AddressConnectRate int
 	// ProgressTimeout is the time allowed for each 64 KiB of a request or response body.
 	ProgressTimeout time.Duration
 	// MinEvictionAge is how long a request is safe from eviction by others of the same address.
@@ -67,6 +70,7 @@ var DefaultLimits = Limits{
 	MaxConnections:            4096,
 	ConnectionRequestRate:     500,
 	AddressRequestRate:        10_000,
+	AddressConnectRate:        connectRatePerCore * runtime.GOMAXPROCS(0),
 	ProgressTimeout:           5 * time.Second,
 	MinEvictionAge:            time.Second,
 	MaxConcurrentReads:        4,
@@ -162,6 +166,8 @@ func (c *Controller) WrapHandler(class Class, next http.Handler) http.Handler {
 	budget := c.NewBudget(class)
 	buildSlots := semaphore.NewWeighted(maxConcurrentBuilds)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		response := request.Context().Value(deliveryKey{}).(*delivery)
+		response.isRouted = true
 		if getConnection(request.Context()).isRefused.CompareAndSwap(true, false) {
 			writer.Header().Set("Retry-After", "1")
 			writer.Header().Set("Connection", "close")
@@ -170,17 +176,9 @@ func (c *Controller) WrapHandler(class Class, next http.Handler) http.Handler {
 		}
 		ctx, cancel := context.WithCancelCause(request.Context())
 		defer cancel(nil)
-		identity := caller.FromContext(ctx)
-		forwardedAddress, isForwarded := caller.FindForwardedAddress(request, c.limits.TrustedProxies)
+		identity, isForwarded := c.receiveRequest(request)
 		if isForwarded {
-			// A proxy may carry each request on another connection, and a relayer's upload must match its offer.
-			identity = caller.Identity{Address: forwardedAddress}
 			ctx = caller.NewContext(ctx, identity)
-			// An HTTP/2 connection carries several clients at once.
-			if request.ProtoMajor == 1 {
-				c.connections.reassignConnection(getConnection(ctx), forwardedAddress)
-				c.delayForwardedRequest(ctx, forwardedAddress)
-			}
 		}
 		// An HTTP/1.1 connection has one request at a time, so MaxConnections already bounds those.
 		if c.queueLength.Add(1) > maxQueueLength && request.ProtoMajor > 1 {
@@ -197,7 +195,6 @@ func (c *Controller) WrapHandler(class Class, next http.Handler) http.Handler {
 		state.isForwarded = isForwarded
 		state.quota = c.getQuota(identity.Address)
 		state.buildSlots = buildSlots
-		response := ctx.Value(deliveryKey{}).(*delivery)
 		state.lease = budget.NewLease(identity.Address, 0, func() {
 			if !state.isWaiting.Load() {
 				response.enforceEviction()
@@ -228,6 +225,30 @@ func (c *Controller) WrapHandler(class Class, next http.Handler) http.Handler {
 		next.ServeHTTP(state, request)
 		state.recordUse()
 	})
+}
+
+// receiveRequest returns the client of request. It returns only once the intake rate allows a forwarded request.
+func (c *Controller) receiveRequest(request *http.Request) (identity caller.Identity, isForwarded bool) {
+	ctx := request.Context()
+	address, isForwarded := caller.FindForwardedAddress(request, c.limits.TrustedProxies)
+	if !isForwarded {
+		return caller.FromContext(ctx), false
+	}
+	// An HTTP/2 connection carries several clients at once.
+	if request.ProtoMajor == 1 {
+		c.connections.reassignConnection(getConnection(ctx), address)
+		c.delayForwardedRequest(ctx, address)
+	}
+	// A proxy may carry each request on another connection, and a relayer's upload must match its offer.
+	return caller.Identity{Address: address}, true
+}
+
+// chargeUnroutedRequest charges the rates for a request that was answered without WrapHandler, as by a router's redirect
+// or a CORS policy. Its answer costs no more than a refusal, so the only effect is that its client waits.
+func (c *Controller) chargeUnroutedRequest(request *http.Request) {
+	identity, isForwarded := c.receiveRequest(request)
+	state := requestState{controller: c, connection: getConnection(request.Context()), quota: c.getQuota(identity.Address), isForwarded: isForwarded}
+	_ = state.checkRequestRate()
 }
 
 // writeRefusal gives a browser's EventSource an empty stream, because it reconnects only after status 200.

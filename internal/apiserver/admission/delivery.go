@@ -29,11 +29,13 @@ type delivery struct {
 	controller *Controller
 	connection *connection
 	isHTTP2    bool
-	// lease is nil unless the request reached WrapHandler. isLeased is set from its admission until its eviction.
+	// isRouted is set once the request has reached WrapHandler.
+	isRouted bool
+	// lease is nil unless WrapHandler has taken the request. isLeased is set from its admission until its eviction.
 	lease    *membudget.Lease
 	isLeased atomic.Bool
-	// isCounted is set once the response counts toward maxUnleasedResponses.
-	isCounted bool
+	// group is nil until the response counts toward maxUnleasedResponses.
+	group *addressGroup
 	// isAborted is set if an eviction has expired the deadlines.
 	isAborted atomic.Bool
 	isClosed  atomic.Bool
@@ -48,6 +50,9 @@ func (c *Controller) TrackDeliveries(next http.Handler) http.Handler {
 		defer d.releaseAfterClose()
 		next.ServeHTTP(d, request.WithContext(context.WithValue(request.Context(), deliveryKey{}, d)))
 		d.countIfUnleased()
+		if !d.isRouted {
+			c.chargeUnroutedRequest(request)
+		}
 	})
 }
 
@@ -62,13 +67,13 @@ func (d *delivery) Unwrap() http.ResponseWriter { return d.ResponseWriter }
 
 // countIfUnleased aborts the handler, which resets the stream without waiting for the client, if the count is at its limit.
 func (d *delivery) countIfUnleased() {
-	if d.isCounted || d.isLeased.Load() {
+	if d.group != nil || d.isLeased.Load() {
 		return
 	}
-	d.isCounted = true
 	c := d.controller
 	totalCount := c.unleasedCount.Add(1)
-	addressCount := d.connection.group.unleasedCount.Add(1)
+	d.group = d.connection.group
+	addressCount := d.group.unleasedCount.Add(1)
 	if d.isHTTP2 && totalCount > maxUnleasedResponses && (addressCount > protectedResponseCount || totalCount > 2*maxUnleasedResponses) {
 		c.refusals.WithLabelValues("unread_responses").Inc()
 		c.pauseIntake(d.connection, retryDelay)
@@ -97,9 +102,9 @@ func (d *delivery) releaseCharges() {
 	if d.lease != nil {
 		d.lease.Release()
 	}
-	if d.isCounted {
+	if d.group != nil {
 		d.controller.unleasedCount.Add(-1)
-		d.connection.group.unleasedCount.Add(-1)
+		d.group.unleasedCount.Add(-1)
 	}
 }
 

@@ -14,13 +14,23 @@ import (
 )
 
 func TestClientThatIgnoresRefusalsIsReadAtTheIntakeRate(t *testing.T) {
+	requireIntakeRate(t, func(controller *Controller) http.Handler {
+		return controller.WrapHandler(Class{MemoryBytes: testMemoryBytes}, http.NotFoundHandler())
+	})
+}
+
+func TestRequestsThatReachNoRouteAreReadAtTheIntakeRate(t *testing.T) {
+	requireIntakeRate(t, func(*Controller) http.Handler { return http.NewServeMux() })
+}
+
+func requireIntakeRate(t *testing.T, buildHandler func(*Controller) http.Handler) {
 	synctest.Test(t, func(t *testing.T) {
 		limits := DefaultLimits
 		limits.ConnectionRequestRate = 1
 		limits.AddressRequestRate = 1
 		limits.AddressIntakeRate = 10
 		controller := NewController(limits, nil)
-		server := controller.NewServer(controller.WrapHandler(Class{MemoryBytes: testMemoryBytes}, http.NotFoundHandler()))
+		server := controller.NewServer(buildHandler(controller))
 		listener := fakeListener{sockets: make(chan net.Conn)}
 		go func() { _ = server.Serve(NewPacedListener(listener)) }()
 		defer server.Close()

@@ -33,6 +33,7 @@ type addressQuota struct {
 	address    netip.Addr
 	requests   *rate.Limiter
 	intake     *rate.Limiter
+	connects   *rate.Limiter
 	readSlots  *semaphore.Weighted
 	buildSlots *semaphore.Weighted
 	// readBytes goes into debt, since the size of a response is known only once it is being built.
@@ -51,6 +52,7 @@ func (c *Controller) getQuota(address netip.Addr) *addressQuota {
 		address:    address,
 		requests:   newRateLimiter(c.limits.AddressRequestRate),
 		intake:     newRateLimiter(c.limits.AddressIntakeRate),
+		connects:   newRateLimiter(c.limits.AddressConnectRate),
 		readSlots:  semaphore.NewWeighted(int64(max(1, c.limits.MaxConcurrentReads/2))),
 		buildSlots: semaphore.NewWeighted(maxConcurrentBuilds / 2),
 		readBytes:  rate.NewLimiter(rate.Limit(bytesPerSecond), readBurstSeconds*bytesPerSecond),

@@ -97,11 +97,17 @@ func (s *Service) WaitForHeight(ctx context.Context, height uint64, waitMillisec
 }
 
 // GetHeader implements LedgerService.
-func (s *Service) GetHeader(_ context.Context, request *connect.Request[proofrelayv1.GetHeaderRequest]) (*connect.Response[proofrelayv1.GetHeaderResponse], error) {
+func (s *Service) GetHeader(ctx context.Context, request *connect.Request[proofrelayv1.GetHeaderRequest]) (*connect.Response[proofrelayv1.GetHeaderResponse], error) {
 	latestHeight, _ := s.source.WatchHeight()
 	height := cmp.Or(request.Msg.GetHeight(), latestHeight, 1)
 	if err := s.CheckFinalized(height); err != nil {
 		return nil, err
+	}
+	// All clients ask for the same latest headers, which stay cached.
+	if height+1 < latestHeight {
+		if err := admission.BeginRead(ctx); err != nil {
+			return nil, err
+		}
 	}
 	header, err := s.source.GetSignedHeader(height)
 	if err != nil {

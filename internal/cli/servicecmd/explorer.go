@@ -3,7 +3,6 @@ package servicecmd
 import (
 	"fmt"
 	"log/slog"
-	"net"
 	"os"
 	"path/filepath"
 
@@ -30,7 +29,7 @@ func NewExplorerCommand(app *console.Application) *cobra.Command {
 			if ledgers := options.Network.Ledgers; len(ledgers[0].Endpoints) == 0 || len(ledgers[1].Endpoints) == 0 {
 				options.Upstreams = options.Network.ListGatewayURLs()
 			}
-			listener, err := net.Listen("tcp", options.ListenAddress)
+			listener, err := gateway.OpenListener(command.Context(), options.ListenAddress)
 			if err != nil {
 				return fmt.Errorf("--listen %q: %w", options.ListenAddress, err)
 			}

@@ -22,6 +22,8 @@ const (
 	balanceInterval = 50 * time.Millisecond
 	// maxCoalescedAddresses keeps an answer near 1 MB, which arrives well within the hedge delay.
 	maxCoalescedAddresses = 1024
+	// maxSplitAddresses of the largest proofs, which have about 144 kB each, fit apilimits.MaxResponseBytes.
+	maxSplitAddresses = 256
 )
 
 // BalanceProof is the verified balances of one account.
@@ -77,10 +79,28 @@ func (s *Source) sendBalanceBatch(batch *balanceBatch) {
 		s.balances.open = nil
 	}
 	s.balances.mutex.Unlock()
+	s.answerBalanceBatch(batch)
+}
+
+// answerBalanceBatch splits batch if its proofs exceed the size of a response. Each wallet gets the header of its own part.
+func (s *Source) answerBalanceBatch(batch *balanceBatch) {
 	ctx, cancel := context.WithTimeout(s.lifetime, requestTimeout)
 	defer cancel()
-	query := &proofrelayv1.GetBalanceProofsRequest{Addresses: batch.addresses, SinglePage: true}
-	page, err := callUpstream(ctx, s, "GetBalances", s.newBalancesRequest(query, batch.minHeight))
+	send := s.newBalancesRequest(&proofrelayv1.GetBalanceProofsRequest{Addresses: batch.addresses, SinglePage: true}, batch.minHeight)
+	page, err := callUpstream(ctx, s, "GetBalances", func(ctx context.Context, endpoint *remote.Endpoint) (*BalancePage, error) {
+		page, err := send(ctx, endpoint)
+		if len(batch.addresses) > maxSplitAddresses && remote.ExceedsSizeLimit(err) {
+			return nil, nil // Every other endpoint would build the same page in vain.
+		}
+		return page, err
+	})
+	if page == nil && err == nil {
+		for start := 0; start < len(batch.addresses); start += maxSplitAddresses {
+			end := min(start+maxSplitAddresses, len(batch.addresses))
+			go s.answerBalanceBatch(&balanceBatch{addresses: batch.addresses[start:end], callbacks: batch.callbacks[start:end], minHeight: batch.minHeight})
+		}
+		return
+	}
 	for index, deliver := range batch.callbacks {
 		if err != nil {
 			deliver(BalanceProof{}, err)

@@ -2,6 +2,7 @@ package upstream
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
+	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -46,4 +48,44 @@ func TestFullRequestOfLargeBalanceProofsSucceeds(t *testing.T) {
 	page, err := source.ProveBalancePage(t.Context(), query, 1)
 	require.NoError(t, err)
 	require.Len(t, page.Proofs, maxCoalescedAddresses)
+}
+
+// limitedValidator refuses a page of more than maxSplitAddresses, as a validator does if every proof has the largest size.
+type limitedValidator struct{ prunedValidator }
+
+func (v limitedValidator) GetBalanceProofs(
+	_ context.Context, request *connect.Request[proofrelayv1.GetBalanceProofsRequest],
+) (*connect.Response[proofrelayv1.GetBalanceProofsResponse], error) {
+	if len(request.Msg.GetAddresses()) > maxSplitAddresses {
+		return nil, connect.NewError(connect.CodeResourceExhausted, errors.New("the response is too large"))
+	}
+	block := v.ledger.GetBlock(v.ledger.Height())
+	response := &proofrelayv1.GetBalanceProofsResponse{Height: v.ledger.Height(), Header: block.Header.Encode()}
+	for _, address := range request.Msg.GetAddresses() {
+		response.Proofs = append(response.Proofs, block.State.ProveBalances(protocol.Address(address)))
+	}
+	return connect.NewResponse(response), nil
+}
+
+func TestSharedRequestAboveTheResponseLimitIsSplit(t *testing.T) {
+	pair := ledgertest.NewPair(t, ledgertest.Options{})
+	pair.Kestrel.CommitEmptyBlocks(1)
+	source := openSource(t, pair, limitedValidator{prunedValidator{ledger: pair.Kestrel}})
+	const addressCount = 1000
+	failures := make(chan error, addressCount)
+	batch := &balanceBatch{minHeight: 1}
+	for index := range addressCount {
+		address := protocol.Address{byte(index), byte(index >> 8)}
+		batch.addresses = append(batch.addresses, address[:])
+		batch.callbacks = append(batch.callbacks, func(proven BalanceProof, err error) {
+			if err == nil {
+				_, err = lightclient.VerifyBalances(proven.Header.Trailer.BalancesRoot, address, proven.Proof)
+			}
+			failures <- err
+		})
+	}
+	source.sendBalanceBatch(batch)
+	for range addressCount {
+		require.NoError(t, <-failures)
+	}
 }
