@@ -81,15 +81,24 @@ func (h *healthTracker) isCutOff() bool {
 	return h.latest.time.Sub(h.blockingSetAt) > confirmationLifetime
 }
 
+// computeStallTime returns when the ledger counts as halted, unless a later sample has a new block.
+func (h *healthTracker) computeStallTime() bootclock.Time {
+	return h.latest.time.Add(h.stallTimeout - h.computeBlockAge())
+}
+
+// computeBlockAge takes the larger of two ages. blockAge stays correct across a restart of this process. The time since
+// advancedAt stays correct if the latest block was stamped by clocks that were ahead.
+func (h *healthTracker) computeBlockAge() time.Duration {
+	return max(h.latest.blockAge, h.latest.time.Sub(h.advancedAt))
+}
+
 // findFailure returns the reason for which the validator is unhealthy, or nil.
 func (h *healthTracker) findFailure() error {
 	if h.latest.time.Sub(h.quorumAt) > confirmationLifetime {
 		return fmt.Errorf("voting power %d of %d confirms height %d as the tip, expected more than two thirds",
 			h.latest.confirmingPower, h.latest.validators.TotalPower(), h.latest.height)
 	}
-	// blockAge stays correct across a restart of this process. The time since advancedAt stays correct if the latest
-	// block was stamped by clocks that were ahead.
-	if age := max(h.latest.blockAge, h.latest.time.Sub(h.advancedAt)); age > h.stallTimeout {
+	if age := h.computeBlockAge(); age > h.stallTimeout {
 		return fmt.Errorf("the ledger is halted: no block has followed height %d for %s",
 			h.latest.height, age.Round(time.Second))
 	}
@@ -118,7 +127,7 @@ func (n *node) updateHealth(progress consensus.Progress, answers peersync.Status
 		isEngineRunning:  n.progress.Load() != nil,
 		isBeforeGenesis:  n.clock.Now().Before(n.genesis.Schedule.GenesisTime),
 	})
-	n.tip.SetHealthFailure(n.health.findFailure())
+	n.tip.SetHealth(n.health.findFailure(), n.health.computeStallTime())
 	if n.health.isCutOff() {
 		n.tip.SetReady(false)
 	}

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/proofrelay/proofrelay/internal/bootclock"
 	"github.com/proofrelay/proofrelay/internal/ledger"
 )
 
@@ -27,11 +28,16 @@ type PublishedBlock struct {
 	State        *ledger.State
 }
 
+type healthResult struct {
+	failure error
+	expiry  bootclock.Time
+}
+
 // Tip holds the most recently published blocks. It is safe for concurrent use.
 type Tip struct {
 	ready atomic.Bool
-	// healthFailure points to the reason for which a ready validator is not healthy, or to nil.
-	healthFailure atomic.Pointer[error]
+	// health is nil until the first SetHealth.
+	health atomic.Pointer[healthResult]
 
 	mutex   sync.RWMutex
 	recent  [RecentBlockCount]*PublishedBlock // newest first
@@ -108,17 +114,24 @@ func (t *Tip) IsReady() bool {
 	return t.ready.Load() && t.Latest() != nil
 }
 
-// SetHealthFailure records why the latest block is not known to be current, or nil if it is.
-func (t *Tip) SetHealthFailure(reason error) { t.healthFailure.Store(&reason) }
+// SetHealth records why the latest block is not known to be current. A nil failure holds only until expiry, because the
+// caller may hang or be paused.
+func (t *Tip) SetHealth(failure error, expiry bootclock.Time) {
+	t.health.Store(&healthResult{failure: failure, expiry: expiry})
+}
 
 // CheckHealth returns nil if the validator is ready and its ledger is known to advance. A validator
 // of a halted ledger is ready but not healthy: its proofs are valid, but a transaction would wait.
 func (t *Tip) CheckHealth() error {
-	if reason := t.healthFailure.Load(); reason != nil && *reason != nil {
-		return *reason
+	health := t.health.Load()
+	if health != nil && health.failure != nil {
+		return health.failure
 	}
 	if !t.IsReady() {
 		return errors.New("validator is catching up: a quorum has not confirmed its height as the tip")
+	}
+	if health != nil && bootclock.Now().After(health.expiry) {
+		return errors.New("the next block is overdue, and the health check has not run since: the process was paused, or its disk hangs")
 	}
 	return nil
 }

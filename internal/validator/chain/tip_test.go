@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/internal/bootclock"
 )
 
 func TestTipRetainsOnlyRecentIncreasingHeights(t *testing.T) {
@@ -35,4 +37,14 @@ func TestWaitForHeightEndsOnPublishOrTimeout(t *testing.T) {
 		_, err = tip.WaitForHeight(ctx, 4)
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 	})
+}
+
+func TestHealthyResultExpiresWithoutAnUpdate(t *testing.T) {
+	tip := NewTip()
+	tip.Publish(&PublishedBlock{Height: 1})
+	tip.SetReady(true)
+	tip.SetHealth(nil, bootclock.Now().Add(time.Hour))
+	require.NoError(t, tip.CheckHealth())
+	tip.SetHealth(nil, bootclock.Now().Add(-time.Millisecond))
+	require.ErrorContains(t, tip.CheckHealth(), "its disk hangs")
 }
