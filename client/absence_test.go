@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -260,4 +261,26 @@ func TestRejectionOfAnUnusedSequenceSurvivesPruning(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrHistoryPruned)
 	_, err = n.kestrel.sdk.SubmitAndWait(n.ctx, premature, client.WaitOptions{})
 	require.Equal(t, protocol.CodeWrongSequence, protocol.GetRejectionCode(err), err)
+}
+
+func TestRejectionOfAUsedSequenceWaitsForTheBlockThatUsedIt(t *testing.T) {
+	n := startNetwork(t)
+	n.publishFirstBlocks()
+	executed := n.signSequencedTransfer(0)
+	n.commitTogether(executed)
+	// The endpoints pass on the rejection of validators that are a block ahead of them.
+	rejection, isRejection := errors.AsType[*protocol.Rejection](n.Kestrel.CommitTransactions(executed).Skipped[0].Reason)
+	require.True(t, isRejection)
+	injectFault(n.kestrel.validators, rejectSubmissions(rejection.Code, rejection.Reason))
+
+	options := client.WaitOptions{Until: client.StateSaved}
+	ctx, cancel := context.WithTimeout(n.ctx, 3*time.Second)
+	defer cancel()
+	_, err := n.kestrel.sdk.SubmitAndWait(ctx, executed, options)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+
+	n.publishBlocks()
+	status, err := n.kestrel.sdk.SubmitAndWait(n.ctx, executed, options)
+	require.NoError(t, err)
+	require.Equal(t, client.StateSaved, status.State)
 }

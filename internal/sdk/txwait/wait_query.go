@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/proofrelay/proofrelay/internal/sdk/chain"
 	"github.com/proofrelay/proofrelay/internal/sdk/sdkerr"
@@ -70,9 +71,19 @@ func (w *waiter) queryStatus(ctx context.Context) (*txstatus.Status, error) {
 		return status, nil
 	case status.Cause != nil && mayFollowExecution(submitErr) && !w.hasUnusedSequence(ctx):
 		return status, status.Cause
+	case claimsUsedSequence(submitErr):
+		// The lookup is older than the rejection. One that proves the use finds the execution, or gives StateNotIncluded.
+		return status, nil
 	default:
 		return status, submitErr
 	}
+}
+
+// claimsUsedSequence reports whether rejection says that a block has used the transaction's account sequence. Only the
+// reason tells that from a gap, and it has this prefix in every release.
+func claimsUsedSequence(rejection error) bool {
+	details, isRejection := errors.AsType[*protocol.Rejection](rejection)
+	return isRejection && details.Code == protocol.CodeWrongSequence && strings.HasPrefix(details.Reason, "is used")
 }
 
 // confirmRejection returns the failure of Submit or its rejection. Each watch submits too, so without a claim to
