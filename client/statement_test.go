@@ -31,9 +31,10 @@ func (n *gatewayNetwork) testStatementOfTwoGateways(t *testing.T) {
 	n = n.selectGateways(2)
 	honest := n.openWallet(t, nil)
 	credit := honest.payReceiver(t, n.key).Credited
-	period := client.StatementRequest{StartTime: credit.Time.Add(-time.Second), EndTime: credit.Time.Add(time.Second)}
+	period := client.StatementRequest{StartTime: credit.Time.Add(-time.Second), EndTime: credit.Time.Add(time.Second), TrustOperators: true}
 	statement, err := honest.source.Counterparty().GetStatement(honest.ctx, honest.receiver, period)
 	require.NoError(t, err)
+	require.Equal(t, client.CompletenessQuorum, statement.Completeness)
 	require.Equal(t, 1, statement.RowCount)
 
 	w := n.openWallet(t, editGatewayResponses(func(response *statementResponse) { response.Rows = nil }))
@@ -250,10 +251,22 @@ func TestOpenStartIncludesTheRowsOfVersion1(t *testing.T) {
 
 func TestValidatorsSupplyAStatementWithoutAQuorumOfOperators(t *testing.T) {
 	n := startStatementNetwork(t, 2, nil)
-	statement, err := n.kestrel.sdk.GetStatement(n.ctx, receiver, client.StatementRequest{})
+	statement, err := n.kestrel.sdk.GetStatement(n.ctx, receiver, client.StatementRequest{TrustOperators: true})
 	require.NoError(t, err)
 	require.Equal(t, 5, statement.RowCount)
 	require.False(t, statement.OmitsPrunedBlocks)
+}
+
+func TestAllOperatorsTogetherCannotOmitARowByDefault(t *testing.T) {
+	n := startStatementNetwork(t, 2, &statementResponse{FirstHeight: 1, LastHeight: 6})
+	single, err := n.kestrel.sdk.GetStatement(n.ctx, receiver, client.StatementRequest{})
+	require.NoError(t, err)
+	combined, err := n.kestrel.sdk.GetCombinedStatement(n.ctx, []protocol.Address{receiver}, client.StatementRequest{})
+	require.NoError(t, err)
+	for _, statement := range []*client.Statement{single, combined} {
+		require.Equal(t, 5, statement.RowCount)
+		require.Equal(t, client.CompletenessProven, statement.Completeness)
+	}
 }
 
 func TestStatementOfAnUnfinishedOrImpossibleRangeIsRefused(t *testing.T) {

@@ -23,6 +23,9 @@ import (
 //		// Proven, if set, replaces the current balances, so no block above its height is read. It is a result of
 //		// Ledger.VerifyBalanceProof that has every address, from the end of the range or later. An open end then selects its height.
 //		Proven *VerifiedBalances
+//		// TrustOperators selects CompletenessQuorum for one address, if there are two or more gateway operators. It downloads
+//		// only the blocks in which they have rows.
+//		TrustOperators bool
 //		// TrustIndex selects CompletenessGateway for one address. It downloads kilobytes per row instead of blocks.
 //		TrustIndex bool
 //	}
@@ -116,8 +119,7 @@ type StatementRow = accounting.StatementRow
 // from which the endpoints together have every block, and an open end the latest one. A range that ends in the
 // future is rejected. For a time that has just passed, it waits for up to two blocks.
 //
-// It downloads the blocks in which a quorum of two or more gateway operators has rows. Without such a quorum, it
-// downloads every block of the range. Unless an archive has a balance snapshot within it, which every month has, it
+// By default it downloads every block of the range, so nobody can omit a row. Unless an archive has a balance snapshot within it, which every month has, it
 // continues to the next snapshot, to the tip, or to request.Proven.
 //
 // A settlement from before protocol version 4 whose batch nobody serves gives ErrHistoryPruned, unless the opening balances
@@ -128,7 +130,7 @@ func (l *Ledger) GetStatement(
 	return accounting.GetStatement(ctx, l.inner, address, request)
 }
 
-// GetCombinedStatement is GetStatement for distinct addresses. For two or more it reads every block once, however
+// GetCombinedStatement is GetStatement for distinct addresses. It reads every block once, however
 // many there are, and needs no gateway. request.Opening then has their totals.
 func (l *Ledger) GetCombinedStatement(
 	ctx context.Context, addresses []protocol.Address, request StatementRequest,

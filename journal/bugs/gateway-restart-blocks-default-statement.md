@@ -20,3 +20,6 @@ Release 0.3.0 documented the retained rows and code 10, so an independent reader
 **Examined again, and not built.** The old result could come back in two ways. Starting after the newest block that nobody serves now would turn an outage of the only archive into a
 shorter statement, and `OmitsPrunedBlocks` tells programs that the gap is permanent. Trusting a validator's word that it deleted the blocks by `allow_history_loss` says nothing about a mirror
 that is down. No evidence separates a lost block of version 4 from an unreachable one, so only the user's `--from` may skip it.
+
+**Fixed for the command.** `statement` now prints the rows from the first served height on, without a closing balance, and keeps exit code 4 and its error. The result thus claims
+no permanent gap. `internal/cli/testdata/lost_blocks.txtar` is the test.

@@ -11,7 +11,10 @@ Such a page now gets no result unless it reaches a quorum of validators.
 
 **Test.** "a page with one gateway asks validators" in `sdk/typescript/test/devnet.test.ts`, in Chromium.
 
-**Still open.** Offline `verify`, and a client whose file lists one endpoint in all, accept such a forgery. Their whole input equals that on a network
+**Second fix.** `verify` confirms the current set of each signing ledger at the endpoints, unless the user passes `--offline`. The test is `internal/cli/testdata/verify_retired.txtar`.
+It costs one query of the tip per ledger, and a genuine proof of a retired set now needs a new download or `--offline`.
+
+**Still open.** `verify --offline`, and a client whose file lists one endpoint in all, accept such a forgery. Their whole input equals that on a network
 whose set never changed, where they must accept it, so no rule can refuse it. A network file that pins the later set refuses the forgery, and every genuine older proof too.
 An expiry of the pinned set would end offline verification of old payments. See `TestKnownBugOfflineProofAcceptsRetiredKeys`. The case of one endpoint was [reclassified](../reclassified-known-issues.md).
 

@@ -16,6 +16,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/cli/paymentcmd"
 	"github.com/proofrelay/proofrelay/internal/cli/tracking"
 	"github.com/proofrelay/proofrelay/internal/fileio/durablefile"
+	"github.com/proofrelay/proofrelay/internal/sdk/chain"
 	"github.com/proofrelay/proofrelay/internal/sdk/paytext"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -40,6 +41,15 @@ func (r signersReport) WriteText(output io.Writer) {
 		fmt.Fprintf(output, "signed by\tvalidators hash %s at %s height %d\n", set.ValidatorsHash, set.Ledger, set.Height)
 	}
 }
+
+// signedReport is the content of a verified proof file.
+type signedReport interface {
+	console.Report
+	listSigners() signersReport
+}
+
+func (r verificationReport) listSigners() signersReport        { return r.Signers }
+func (r balanceVerificationReport) listSigners() signersReport { return r.Signers }
 
 type verificationReport struct {
 	*tracking.TransactionReport
@@ -85,15 +95,18 @@ func writeProofFile(app *console.Application, path string, encoded []byte) error
 // NewVerifyCommand returns the command "proofrelay verify".
 func NewVerifyCommand(app *console.Application) *cobra.Command {
 	var identifier string
+	var isOffline bool
 	command := &cobra.Command{
 		Use:   "verify FILE",
-		Short: "Check a proof from status --proof or balance --proof against the network file; this needs no network",
+		Short: "Check a proof from status --proof or balance --proof against the current validator sets",
 		Args:  cobra.ExactArgs(1),
-		RunE: func(_ *cobra.Command, arguments []string) error {
-			return verifyProofFile(app, arguments[0], identifier)
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return verifyProofFile(command.Context(), app, arguments[0], identifier, isOffline)
 		},
 	}
 	paymentcmd.AddIDFlag(command, &identifier, "refuse the proof unless it proves this payment `ID`")
+	command.Flags().BoolVar(&isOffline, "offline", false,
+		"open no connection, and take the network file's validator sets for the current ones; keys that have retired since could then forge a proof")
 	return command
 }
 
@@ -106,7 +119,7 @@ func readProofFile(path string) ([]byte, error) {
 	return io.ReadAll(io.LimitReader(file, client.MaxProofFileSize+1))
 }
 
-func verifyProofFile(app *console.Application, path, identifier string) error {
+func verifyProofFile(ctx context.Context, app *console.Application, path, identifier string, isOffline bool) error {
 	network, err := app.LoadNetwork()
 	if err != nil {
 		return err
@@ -120,6 +133,12 @@ func verifyProofFile(app *console.Application, path, identifier string) error {
 		verifyProof = verifyBalanceProof
 	}
 	result, err := verifyProof(encoded, network)
+	if err == nil && !isOffline {
+		if err := confirmValidatorSets(ctx, network, result.listSigners()); err != nil {
+			return fmt.Errorf("confirm that the validators that signed %s have not retired: %w; --offline skips that", path, err)
+		}
+		result, err = verifyProof(encoded, network)
+	}
 	if err != nil {
 		return console.NewExitError(console.ExitInvalidProof, fmt.Errorf("%s proves nothing on the network of %s: %w", path, app.NetworkPath, err))
 	}
@@ -138,11 +157,41 @@ func verifyProofFile(app *console.Application, path, identifier string) error {
 	if mismatch := paymentcmd.MatchIdentifier(identifier, provenID); mismatch != nil {
 		return console.NewExitError(console.ExitInvalidProof, mismatch)
 	}
-	app.PrintProgress("The proof is valid, unless the sets that signed it have retired since the network file was written; network refresh updates that.")
+	if isOffline {
+		app.PrintProgress("The proof is valid, unless the sets that signed it have retired since the network file was written.")
+	}
 	return errors.Join(err, app.PrintReport(result))
 }
 
-func verifyBalanceProof(encoded []byte, network *client.Network) (console.Report, error) {
+// confirmValidatorSets gives network a current checkpoint of each ledger among signers. The other ledger may be down.
+func confirmValidatorSets(ctx context.Context, network *client.Network, signers signersReport) error {
+	sdk, err := client.New(network)
+	if err != nil {
+		return err
+	}
+	defer sdk.Close()
+	ledgers := slices.Clone(network.Ledgers)
+	for index, config := range ledgers {
+		if !slices.ContainsFunc(signers, func(set signingSetReport) bool { return set.Ledger == config.ID }) {
+			continue
+		}
+		ledger, err := sdk.GetLedger(config.ID)
+		if err != nil {
+			return err
+		}
+		tip, err := ledger.GetTip(ctx)
+		if err != nil {
+			return err
+		}
+		if config.Checkpoint == nil || config.Checkpoint.Height < tip.Height() {
+			ledgers[index].Checkpoint = new(chain.Unwrap(ledger).Tracker.NewCheckpoint(tip))
+		}
+	}
+	network.Ledgers = ledgers
+	return nil
+}
+
+func verifyBalanceProof(encoded []byte, network *client.Network) (signedReport, error) {
 	verified, err := client.VerifyBalanceProof(network, encoded)
 	if err != nil {
 		return nil, err
@@ -155,7 +204,7 @@ func verifyBalanceProof(encoded []byte, network *client.Network) (console.Report
 	}, nil
 }
 
-func verifyTransferProof(encoded []byte, network *client.Network) (console.Report, error) {
+func verifyTransferProof(encoded []byte, network *client.Network) (signedReport, error) {
 	proof, err := client.DecodeProof(encoded)
 	if err != nil {
 		return nil, err

@@ -46,6 +46,8 @@ type statementReport struct {
 	ledgerID       string
 	addresses      []protocol.Address
 	showsAddresses bool
+	// startErr is set if the range starts later than requested, because nobody serves the blocks before it now.
+	startErr error
 }
 
 // balanceKey names one balance of a statement.
@@ -143,7 +145,9 @@ func NewStatementCommand(app *console.Application) *cobra.Command {
 	flags := command.Flags()
 	flags.BoolVar(&request.TrustIndex, "trust-index", false,
 		"download only a proof of each row; one gateway could then omit rows, and so falsify the opening balance")
-	command.MarkFlagsMutuallyExclusive("addresses", "trust-index")
+	flags.BoolVar(&request.TrustOperators, "trust-operators", false,
+		"download only the blocks in which the gateway operators have rows; a quorum of them could then omit rows")
+	command.MarkFlagsMutuallyExclusive("addresses", "trust-index", "trust-operators")
 	flags.StringVar(&balancesPath, "balances", "",
 		"start from the `FILE` that balance --proof saved after the range, and download no later block")
 	flags.BoolVar(&useCSV, "csv", false, "print the rows as CSV")
@@ -194,9 +198,12 @@ func showStatement(
 	statement := statementReport{ledgerID: ledger.ID(), addresses: addresses, showsAddresses: addressesPath != ""}
 	statement.Statement, err = ledger.GetCombinedStatement(ctx, addresses, request)
 	if missing, ok := errors.AsType[*client.OpenStartError](err); ok {
-		return fmt.Errorf("%w: pass --from %d to exclude the earlier ones", err, missing.FirstHeight)
-	} else if err != nil {
-		return err
+		statement.startErr = fmt.Errorf("the statement is incomplete: %w: pass --from %d to exclude the earlier ones", err, missing.FirstHeight)
+		request.FirstHeight = missing.FirstHeight
+		statement.Statement, err = ledger.GetCombinedStatement(ctx, addresses, request)
+	}
+	if err != nil {
+		return cmp.Or(statement.startErr, err)
 	}
 	hadUnprovenBatch := statement.HasUnprovenBatch()
 	app.PrintProgress("%s", describeEvidence(statement.Completeness, hadUnprovenBatch))
@@ -281,6 +288,9 @@ func writeStatementRows(ctx context.Context, statement statementReport, writeRow
 		if err := writeRow(result); err != nil {
 			return err
 		}
+	}
+	if statement.startErr != nil {
+		return statement.startErr
 	}
 	if statement.OmitsPrunedBlocks {
 		return console.NewExitError(console.ExitUndetermined, fmt.Errorf("the rows before height %[1]d cannot be determined: the endpoints "+
