@@ -2,6 +2,7 @@ package validator_test
 
 import (
 	"bytes"
+	"encoding/pem"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -42,8 +43,11 @@ func TestValidatorsThatAllLostTheirHistoryRepairItFromOneStaleMirror(t *testing.
 		node.waitForCheckpoint(2*lastHeight + 2) // A start stores the later blocks again.
 	}
 	stopNodes(c.nodes...)
-	mirror := httptest.NewServer(http.FileServer(http.Dir(mirrorDirectory)))
+	mirror := httptest.NewTLSServer(http.FileServer(http.Dir(mirrorDirectory)))
 	defer mirror.Close()
+	c.nodes[3].config.CertificateAuthorityFile = filepath.Join(t.TempDir(), "ca.pem")
+	authority := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: mirror.Certificate().Raw})
+	require.NoError(t, os.WriteFile(c.nodes[3].config.CertificateAuthorityFile, authority, 0o600))
 	forged := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = writer.Write(make([]byte, 4096)) }))
 	defer forged.Close()
 	for _, node := range c.nodes {

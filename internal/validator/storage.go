@@ -60,7 +60,14 @@ func (n *node) openStore() (err error) {
 // openArchives starts the repair of the history, and the checks that the retention waits for.
 func (n *node) openArchives() error {
 	archives := catchup.Archives{Tip: n.tip}
-	client := &http.Client{Transport: http.DefaultTransport.(*http.Transport).Clone()}
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	if path := n.config.CertificateAuthorityFile; path != "" {
+		var err error
+		if transport.TLSClientConfig, err = archive.BuildTLSConfig(path); err != nil {
+			return err
+		}
+	}
+	client := &http.Client{Transport: transport}
 	for index, location := range n.config.Archives {
 		source, err := archive.ParseSource(location, client)
 		if err != nil {

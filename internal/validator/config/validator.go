@@ -51,6 +51,8 @@ type Validator struct {
 	// Archives are the URLs or paths of other copies of the ledger's archive. The validator repairs its history from them,
 	// and without AllowHistoryLoss deletes only what it has verified there.
 	Archives []string `toml:"archives,multiline,omitempty"`
+	// CertificateAuthorityFile holds PEM certificates that are trusted for Archives, beside the system's roots.
+	CertificateAuthorityFile string `toml:"certificate_authority_file,omitempty"`
 	// AllowHistoryLoss is the operator's consent to the deletion of history of which no other copy may exist. It is a
 	// separate key because the files that releases up to 0.3.0 generated have a HistoryRetention that nobody chose.
 	AllowHistoryLoss bool `toml:"allow_history_loss,omitempty"`
@@ -99,7 +101,7 @@ func LoadValidator(path string) (*Validator, error) {
 	validator.Path = path
 	for _, field := range []*string{
 		&validator.GenesisFile, &validator.KeyFile, &validator.PassphraseFile,
-		&validator.DataDirectory, &validator.TLSCertificateFile, &validator.TLSKeyFile,
+		&validator.DataDirectory, &validator.TLSCertificateFile, &validator.TLSKeyFile, &validator.CertificateAuthorityFile,
 	} {
 		*field = tomlfile.ResolvePath(path, *field)
 	}
