@@ -9,6 +9,7 @@ import (
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/archive"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -24,6 +25,10 @@ func TestOutageBeyondTheRetentionKeepsOnlyAnUnsettledTransfer(t *testing.T) {
 	options := Options{Network: d.file, Directory: t.TempDir(), Upstreams: []string{d.gateway.url}}
 	g := startGateway(t, options)
 	g.waitForCoverage(ctx, t, hasKestrelHeights(1, saved.Included.Height))
+	manifest, err := archive.ReadManifest(ctx, archive.NewHTTPSource(g.url+"/kestrel"+archive.EndpointPath, g.httpClient),
+		protocol.LedgerIdentity{NetworkID: d.file.NetworkID, LedgerID: "kestrel"})
+	require.NoError(t, err)
+	require.NotZero(t, manifest.AccumulatorFirstHeight, "blocks that are copied before the archive has this height keep their votes")
 	options.Retention = time.Millisecond
 	// restartAfterOutage returns the height that Kestrel has at the restart.
 	restartAfterOutage := func() uint64 {

@@ -10,6 +10,6 @@ only the converted part.
 **Fix.** Both exit with code 4 while `converting` has a height that they need. A validator now writes its manifest whenever that list changes, so a copy of its directory does not show a
 finished conversion as running.
 
-**Test.** `TestCheckRefusesAnArchiveThatIsStillConverting`. `seal-history` calls the same function, and has no test of its own for this.
+**Test.** `TestCheckRefusesAnArchiveThatIsStillConverting`, and both commands in `TestGovernanceSealsAnOldHistoryThatHasAGap`.
 
 **Cost.** One more manifest write for each step of a validator's conversion.

@@ -8,6 +8,6 @@
 
 **Fix.** The gateway asks for the accumulator before it copies recent blocks. If no upstream answers that within 10 s, it copies them regardless, and such a segment stays valid.
 
-**Test.** The tester's script.
+**Test.** `TestOutageBeyondTheRetentionKeepsOnlyAnUnsettledTransfer` checks that a new gateway has that height once it has copied its first blocks.
 
 **Cost.** One state query before the first copy.

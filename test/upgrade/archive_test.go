@@ -3,6 +3,7 @@ package upgrade
 import (
 	"fmt"
 	"log/slog"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -12,6 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/internal/archive"
+	"github.com/proofrelay/proofrelay/internal/archive/layout"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/fileio/disk"
@@ -83,6 +86,7 @@ func TestGovernanceSealsAnOldHistoryThatHasAGap(t *testing.T) {
 	n.upgradeLedger("kestrel")
 	url := "http://" + n.ListValidators("kestrel")[0].APIAddress + "/archive"
 	require.Regexp(t, `(?m)^The archive lacks heights 1 to \d+, from before protocol version 4`, n.runCommand("archive verify "+url))
+	n.requireConvertingArchiveIsRefused(url)
 	proposal := n.executeProposal("kestrel", "seal-history --archive "+url)
 	root := decodeJSON[struct{ Seal struct{ Root string } }](t, n.runCommand("governance inspect --json "+proposal)).Seal.Root
 	index := filepath.Join(n.workDirectory, "devnet/kestrel/validator/0/data/ledger/archive/seals", root, "seal.json")
@@ -91,4 +95,18 @@ func TestGovernanceSealsAnOldHistoryThatHasAGap(t *testing.T) {
 		return err == nil
 	}, commandTimeout, pollInterval)
 	require.Contains(t, n.runCommand("archive verify --json "+url), `"faults":[]`)
+}
+
+// requireConvertingArchiveIsRefused uses the manifest of the archive at url, with height 1 listed as unconverted.
+func (n *oldNetwork) requireConvertingArchiveIsRefused(url string) {
+	encoded, err := archive.NewHTTPSource(url, http.DefaultClient).ReadRange(n.t.Context(), layout.ManifestName, 0, layout.MaxJSONSize)
+	require.NoError(n.t, err)
+	manifest := layout.DecodeStoredManifest(encoded)
+	manifest.Converting = layout.Heights{{First: 1, Last: 1}}
+	directory := n.t.TempDir()
+	require.NoError(n.t, os.WriteFile(filepath.Join(directory, layout.ManifestName), manifest.Encode(), 0o600))
+	for _, command := range []string{"archive verify ", "governance propose seal-history --ledger kestrel --output refused.toml --archive "} {
+		_, stderr := n.runWithExitCode(4, command+directory)
+		require.Contains(n.t, stderr, "still converting heights 1 to 1")
+	}
 }

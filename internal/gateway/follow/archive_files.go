@@ -52,6 +52,21 @@ func (f *Follower) detectAccumulator(ctx context.Context, timeout time.Duration)
 	return nil
 }
 
+// waitForAccumulator delays the first copy for at most stateTimeout, because a segment that is completed before the archive knows
+// the accumulator keeps its votes. The caller holds f.recentSlot.
+func (f *Follower) waitForAccumulator(ctx context.Context) error {
+	if f.accumulatorDeadline.IsZero() {
+		f.accumulatorDeadline = time.Now().Add(stateTimeout)
+	}
+	return poll.RepeatStep(ctx, indexPollInterval, func() (isDone bool, err error) {
+		if timeout := time.Until(f.accumulatorDeadline); timeout > 0 && f.isAccumulatorUnknown.Load() {
+			err = f.detectAccumulator(ctx, timeout)
+			return !f.isAccumulatorUnknown.Load(), err
+		}
+		return true, nil
+	})
+}
+
 // storeSeals adds to the archive the tree of each seal that governance makes over the blocks before protocol version 4.
 func (f *Follower) storeSeals(ctx context.Context) error {
 	var stored protocol.HistorySeal

@@ -109,6 +109,8 @@ type Follower struct {
 	recentSlot *semaphore.Weighted
 	// isAccumulatorUnknown is set until the archive has the accumulator's first height, or an upstream has proven that there is none.
 	isAccumulatorUnknown atomic.Bool
+	// accumulatorDeadline ends waitForAccumulator. recentSlot guards it.
+	accumulatorDeadline time.Time
 }
 
 // New returns a Follower whose tip has height 0 until Run hears from the ledger.

@@ -49,16 +49,13 @@ func (f *Follower) followRecentBlocks(ctx context.Context) error {
 }
 
 func (f *Follower) copyRecentBlocks(ctx context.Context) error {
-	// A segment that is completed before the archive knows the accumulator keeps its votes.
-	if f.isAccumulatorUnknown.Load() {
-		if err := f.detectAccumulator(ctx, stateTimeout); err != nil {
-			return err
-		}
-	}
 	if err := f.recentSlot.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer f.recentSlot.Release(1)
+	if err := f.waitForAccumulator(ctx); err != nil {
+		return err
+	}
 	for _, gap := range slices.Backward(f.listMissingRecentHeights()) {
 		if _, _, err := f.copyBackward(ctx, gap); err != nil {
 			return err
