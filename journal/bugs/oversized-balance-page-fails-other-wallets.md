@@ -9,6 +9,9 @@ Every wallet in it then got `unavailable`. The sizes are computed, and a test wi
 
 **Fix.** A page that one validator refuses for its size is requested again in parts of 256 addresses, which always fit.
 
-**Test.** `TestSharedRequestAboveTheResponseLimitIsSplit`.
+The validators also pace the bytes of a gateway's address, for all its wallets together. So a client now gets proofs above 2 KiB at only 16 MiB/s. Their size is known only afterwards, so by reading
+one burst of the largest proofs can still delay others' balances, before it blocks its own client for over a minute.
+
+**Test.** `TestSharedRequestAboveTheResponseLimitIsSplit` and `TestLargeBalanceProofsRefuseOnlyTheirClient`.
 
 **Cost.** The wallets of such a page wait for one more round trip. A lying validator can turn one request into five.

@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"syscall"
 
+	"github.com/cockroachdb/crlib/fifo"
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -166,6 +167,10 @@ func (x *Index) deleteDatabase(cause error) error {
 	return x.filesystem.RemoveAll(x.databasePath)
 }
 
+// maxConcurrentBlockReads bounds the threads that wait for a stalled disk. Every submission may look up a key, and Go
+// exits at 10,000 threads.
+const maxConcurrentBlockReads = 256
+
 // tuneDatabase suits billions of small keys that arrive in random order.
 func tuneDatabase(options *pebble.Options) {
 	options.CacheSize = 256 << 20
@@ -174,6 +179,7 @@ func tuneDatabase(options *pebble.Options) {
 	options.L0CompactionThreshold = 16
 	options.MaxManifestFileSize = 32 << 20
 	options.MaxOpenFiles = maxOpenFiles
+	options.LoadBlockSema = fifo.NewSemaphore(maxConcurrentBlockReads)
 	options.TargetFileSizes[0] = 16 << 20
 	options.CompactionConcurrencyRange = func() (int, int) { return 1, max(1, runtime.GOMAXPROCS(0)/4) }
 	// Hashes and addresses do not compress. The other levels inherit these settings.

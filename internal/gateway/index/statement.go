@@ -3,7 +3,6 @@ package index
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
@@ -319,20 +318,24 @@ func (x *Index) completeRowGroup(rows []Row) error {
 	return nil
 }
 
-// maxSummedChanges bounds the work of SumChanges to a few seconds.
-const maxSummedChanges = 10_000_000
+const (
+	// maxSummedChanges bounds the work of SumChanges to a few seconds.
+	maxSummedChanges = 10_000_000
+	// changesPerStep take a few milliseconds.
+	changesPerStep = 4096
+)
 
 // ChangeSum is the sum of an address's balance changes in a range.
 type ChangeSum struct {
-	Amounts     statement.Balances
-	ChangeCount int
+	Amounts statement.Balances
 	// ErrUnexplained is an eventlog.ErrPruned if Amounts lacks what an unexplained settlement may have paid to the address.
 	ErrUnexplained error
 }
 
 // SumChanges returns the sum of the balance changes of address at heights. It fails with eventlog.ErrPruned unless the
-// index has all those blocks.
-func (x *Index) SumChanges(ctx context.Context, address protocol.Address, heights eventlog.HeightRange) (ChangeSum, error) {
+// index has all those blocks. After each step of at most changesPerStep it calls finishStep, which may wait, since no
+// iterator is open then.
+func (x *Index) SumChanges(address protocol.Address, heights eventlog.HeightRange, finishStep func(changeCount int) error) (ChangeSum, error) {
 	sum := ChangeSum{Amounts: make(statement.Balances)}
 	if heights.IsEmpty() {
 		return sum, nil
@@ -349,18 +352,30 @@ func (x *Index) SumChanges(ctx context.Context, address protocol.Address, height
 	if first, err := x.readStamp(heights.First); err != nil || first.version == protocol.Version1 {
 		return sum, cmp.Or(err, fmt.Errorf("the fees of height %d, of protocol version 1, are %w", heights.First, eventlog.ErrPruned))
 	}
-	err := x.disk.Scan(appendChangeBound(nil, &address, heights.First), appendChangeBound(nil, &address, heights.Last+1), func(key, value []byte) (bool, error) {
-		if sum.ChangeCount++; sum.ChangeCount > maxSummedChanges {
-			return false, protocol.Rejectf(protocol.CodeInvalidField, "include_balances", true,
+	var err error
+	nextKey, end := appendChangeBound(nil, &address, heights.First), appendChangeBound(nil, &address, heights.Last+1)
+	for totalCount := 0; nextKey != nil && err == nil; totalCount += changesPerStep {
+		if totalCount >= maxSummedChanges {
+			return sum, protocol.Rejectf(protocol.CodeInvalidField, "include_balances", true,
 				"needs over %d balance changes; select a shorter range, or use the statement command", maxSummedChanges)
 		}
-		changes, err := query.selectChanges(key, value)
-		for index := range changes {
-			amount, _ := new(big.Int).SetString(changes[index].FormatSignedAmount(), 10)
-			sum.Amounts.ApplyChange(changes[index].Denom, amount)
-		}
-		return true, cmp.Or(err, ctx.Err())
-	})
+		start, changeCount := nextKey, 0
+		nextKey = nil
+		err = x.disk.Scan(start, end, func(key, value []byte) (bool, error) {
+			if changeCount == changesPerStep {
+				nextKey = bytes.Clone(key)
+				return false, nil
+			}
+			changeCount++
+			changes, err := query.selectChanges(key, value)
+			for index := range changes {
+				amount, _ := new(big.Int).SetString(changes[index].FormatSignedAmount(), 10)
+				sum.Amounts.ApplyChange(changes[index].Denom, amount)
+			}
+			return true, err
+		})
+		err = cmp.Or(err, finishStep(changeCount))
+	}
 	// PruneBelow shrinks the coverage before it deletes a row, so this shows that the scan missed none.
 	if err == nil && !x.GetRanges().Contains(heights.First) {
 		err = x.describeMissingHeight(heights.First)

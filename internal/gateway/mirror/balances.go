@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/proofrelay/proofrelay/internal/apiserver/caller"
 	"github.com/proofrelay/proofrelay/internal/gateway/upstream"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -45,7 +46,7 @@ func (l *Ledger) RequestBalances(ctx context.Context, address protocol.Address, 
 		}()
 		return
 	}
-	l.Source.RequestBalances(address, tipHeight, func(proof upstream.BalanceProof, err error) {
+	l.Source.RequestBalances(caller.FromContext(ctx).Address, address, tipHeight, func(proof upstream.BalanceProof, err error) {
 		if err != nil {
 			deliver(Balances{}, err)
 			return

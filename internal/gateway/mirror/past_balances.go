@@ -45,13 +45,18 @@ func (l *Ledger) GetRangeBalances(
 		between := eventlog.HeightRange{First: min(fromHeight, toHeight) + 1, Last: max(fromHeight, toHeight)}
 		// The copy is checked first, since it may finish during the read.
 		errPending := l.CheckBatchesCopied(eventlog.HeightRange{Last: between.Last})
-		sum, err := l.Index.SumChanges(ctx, address, between)
+		sum, err := l.Index.SumChanges(address, between, func(changeCount int) error {
+			// The sum can take seconds, so the reads that have queued meanwhile go first.
+			admission.ChargeReadBytes(ctx, int64(changeCount)*changeBytes)
+			admission.EndRead(ctx)
+			return admission.BeginRead(ctx)
+		})
 		if toHeight > fromHeight {
 			err = cmp.Or(err, sum.ErrUnexplained)
 		} else if sum.ErrUnexplained != nil {
 			errUnexplained = cmp.Or(errPending, sum.ErrUnexplained)
 		}
-		if admission.ChargeReadBytes(ctx, int64(sum.ChangeCount)*changeBytes); errors.Is(err, eventlog.ErrPruned) {
+		if errors.Is(err, eventlog.ErrPruned) {
 			err = cmp.Or(errPending, err)
 		}
 		if err != nil {
@@ -101,6 +106,10 @@ func (l *Ledger) readSnapshotBalances(ctx context.Context, address protocol.Addr
 	if position == len(heights) {
 		return Balances{}, archivestore.ErrNotStored
 	}
+	if err := admission.BeginRead(ctx); err != nil {
+		return Balances{}, err
+	}
+	defer admission.EndRead(ctx)
 	header, _, err := l.Index.ReadEvents(heights[position])
 	if err != nil {
 		return Balances{}, err
@@ -109,6 +118,7 @@ func (l *Ledger) readSnapshotBalances(ctx context.Context, address protocol.Addr
 	if err != nil {
 		return Balances{}, err
 	}
+	admission.EndRead(ctx) // The upstream request must not hold a slot for reads.
 	parameters, err := l.GetRecentParameters(ctx)
 	if err != nil {
 		return Balances{}, err

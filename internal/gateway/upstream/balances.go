@@ -4,12 +4,15 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net/netip"
 	"sync"
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/internal/sdk/remote"
 	"github.com/proofrelay/proofrelay/lightclient"
@@ -24,6 +27,11 @@ const (
 	maxCoalescedAddresses = 1024
 	// maxSplitAddresses of the largest proofs, which have about 144 kB each, fit apilimits.MaxResponseBytes.
 	maxSplitAddresses = 256
+	// Anyone can enlarge the proofs near an address, and the validators pace the gateway's bytes for all its wallets. So
+	// a client gets proofs above typicalProofBytes only at largeProofBytesPerSecond, after a burst of maxProofDebt.
+	typicalProofBytes        = 2 << 10
+	largeProofBytesPerSecond = 16 << 20
+	maxProofDebt             = time.Second
 )
 
 // BalanceProof is the verified balances of one account.
@@ -53,13 +61,28 @@ type balanceQueue struct {
 	open *balanceBatch
 	// sendTime is when the newest batch is, or was, due.
 	sendTime time.Time
+	// debtEndTimes holds, for each client, the time at which it has paid for its large proofs.
+	debtEndTimes *simplelru.LRU[netip.Addr, time.Time]
+}
+
+func (q *balanceQueue) chargeLargeProof(clientAddress netip.Addr, byteCount int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	endTime, _ := q.debtEndTimes.Peek(clientAddress)
+	debt := max(time.Until(endTime), 0) + time.Duration(byteCount)*time.Second/largeProofBytesPerSecond
+	q.debtEndTimes.Add(clientAddress, time.Now().Add(debt))
 }
 
 // RequestBalances passes the balances of address at minHeight or later to deliver, which must not block. One goroutine
 // calls all functions of a request, so the wallets of a block need none of their own.
-func (s *Source) RequestBalances(address protocol.Address, minHeight uint64, deliver func(BalanceProof, error)) {
+func (s *Source) RequestBalances(clientAddress netip.Addr, address protocol.Address, minHeight uint64, deliver func(BalanceProof, error)) {
 	s.balances.mutex.Lock()
 	defer s.balances.mutex.Unlock()
+	if endTime, hasDebt := s.balances.debtEndTimes.Peek(clientAddress); hasDebt && time.Until(endTime) > maxProofDebt {
+		cause := fmt.Errorf("balance proofs above %d bytes exceed %d bytes/s per address", typicalProofBytes, largeProofBytesPerSecond)
+		go deliver(BalanceProof{}, admission.NewRetryError(cause, max(time.Until(endTime)-maxProofDebt, quotaRetryDelay)))
+		return
+	}
 	batch := s.balances.open
 	if batch == nil || len(batch.addresses) == maxCoalescedAddresses {
 		batch = new(balanceBatch)
@@ -70,7 +93,12 @@ func (s *Source) RequestBalances(address protocol.Address, minHeight uint64, del
 	}
 	batch.addresses = append(batch.addresses, address[:])
 	batch.minHeight = max(batch.minHeight, minHeight)
-	batch.callbacks = append(batch.callbacks, deliver)
+	batch.callbacks = append(batch.callbacks, func(proven BalanceProof, err error) {
+		if len(proven.Proof) > typicalProofBytes {
+			s.balances.chargeLargeProof(clientAddress, len(proven.Proof))
+		}
+		deliver(proven, err)
+	})
 }
 
 func (s *Source) sendBalanceBatch(batch *balanceBatch) {

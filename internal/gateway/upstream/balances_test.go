@@ -3,6 +3,7 @@ package upstream
 import (
 	"context"
 	"errors"
+	"net/netip"
 	"slices"
 	"testing"
 
@@ -88,4 +89,29 @@ func TestSharedRequestAboveTheResponseLimitIsSplit(t *testing.T) {
 	for range addressCount {
 		require.NoError(t, <-failures)
 	}
+}
+
+func TestLargeBalanceProofsRefuseOnlyTheirClient(t *testing.T) {
+	pair := ledgertest.NewPair(t, ledgertest.Options{})
+	pair.Kestrel.CommitEmptyBlocks(1)
+	source := openSource(t, pair, limitedValidator{prunedValidator{ledger: pair.Kestrel}})
+	heavyClient, lightClient := netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("192.0.2.2")
+	readBalances := func(clientAddress netip.Addr) error {
+		failures := make(chan error)
+		source.RequestBalances(clientAddress, protocol.Address{}, 1, func(_ BalanceProof, err error) { failures <- err })
+		return <-failures
+	}
+	// The open batch is not sent, so that the test can answer it.
+	batch := new(balanceBatch)
+	source.balances.open = batch
+	largeProof := BalanceProof{Proof: make([]byte, largeProofBytesPerSecond)}
+	for range 600 {
+		source.RequestBalances(heavyClient, protocol.Address{}, 1, func(BalanceProof, error) {})
+	}
+	source.balances.open = nil
+	for _, deliver := range batch.callbacks {
+		deliver(largeProof, nil)
+	}
+	require.Equal(t, connect.CodeResourceExhausted, connect.CodeOf(readBalances(heavyClient)))
+	require.NoError(t, readBalances(lightClient))
 }

@@ -3,11 +3,13 @@ package upstream
 import (
 	"context"
 	"errors"
+	"net/netip"
 	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
 	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
@@ -56,7 +58,9 @@ func NewSource(lifetime context.Context, ledger *chain.Ledger, registerer promet
 			Help: "Queries that the gateway sent upstream for its clients, after merging.",
 		}, []string{"method"}),
 	}
-	s.headers, _ = lru.New[uint64, *Header](maxCachedHeaders) // It fails only for a size that is not positive.
+	// Both fail only for a size that is not positive.
+	s.headers, _ = lru.New[uint64, *Header](maxCachedHeaders)
+	s.balances.debtEndTimes, _ = simplelru.NewLRU[netip.Addr, time.Time](maxQuotaClients, nil)
 	return s
 }
 
