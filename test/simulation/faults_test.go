@@ -3,6 +3,8 @@ package simulation_test
 import (
 	"bytes"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -36,6 +38,8 @@ type fault struct {
 	duration    time.Duration
 	// backupOffset is when the disk of faultOldDisk is copied.
 	backupOffset time.Duration
+	// deletedPaths has, by server name, what the operator deletes in the data directory before the restart.
+	deletedPaths map[string][]string
 	// isOutage means that the fault may stop a ledger, or all gateways or relayers.
 	isOutage bool
 	// recoveryOffset is when the servers take part again, so that another fault is the only one.
@@ -199,6 +203,10 @@ func (c *cluster) restartServer(target *server, injected fault, backupDirectory 
 	case faultEmptyDisk:
 		target.startProcess(c.createDisk())
 	default:
-		target.startProcess(target.copyDisk())
+		directory := target.moveDisk()
+		for _, path := range injected.deletedPaths[target.Name] {
+			panicOnError(os.RemoveAll(filepath.Join(directory, path)))
+		}
+		target.startProcess(directory)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"testing/synctest"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/relayer"
 	"github.com/proofrelay/proofrelay/internal/validator"
 	"github.com/proofrelay/proofrelay/internal/validator/config"
+	"github.com/proofrelay/proofrelay/internal/validator/signer"
 	"github.com/proofrelay/proofrelay/protocol"
 	"github.com/proofrelay/proofrelay/test/simulation/virtual"
 )
@@ -89,5 +91,15 @@ func (s *server) copyDisk() string {
 	synctest.Wait()
 	directory := s.cluster.createDisk()
 	panicOnError(os.CopyFS(directory, os.DirFS(s.dataDirectory)))
+	return directory
+}
+
+// moveDisk returns the disk of a killed process under a new path, because that process keeps its file locks. The signing state
+// stays the same file, since a validator does not resume from a copy.
+func (s *server) moveDisk() string {
+	directory := s.copyDisk()
+	if s.Role == devnet.RoleValidator {
+		panicOnError(os.Rename(filepath.Join(s.dataDirectory, signer.StateFileName), filepath.Join(directory, signer.StateFileName)))
+	}
 	return directory
 }
