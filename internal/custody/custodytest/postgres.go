@@ -126,6 +126,12 @@ func (p *Postgres) Kill() {
 	}
 }
 
+// Restart kills the server, and starts it again with its data.
+func (p *Postgres) Restart() {
+	p.Kill()
+	p.startServer()
+}
+
 // RunSQL returns the rows of query, one a line.
 func (p *Postgres) RunSQL(query string) string {
 	return p.runProgram("psql", "--no-psqlrc", "--no-align", "--tuples-only", "--dbname", p.URL, "--command", query)

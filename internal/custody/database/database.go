@@ -23,6 +23,13 @@ var ErrUnavailable = errors.New("the database is unavailable")
 // ErrConstraint is the ErrUnavailable of a batch that violated a constraint, and so changed nothing.
 var ErrConstraint = fmt.Errorf("%w", ErrUnavailable)
 
+// errOtherIdentity is the failure of a batch whose Identity the database does not have.
+var errOtherIdentity = errors.New("it was restarted, restored or replaced by another server")
+
+// Identity names one copy of a database during one run of its server. While it stays the same, no commit is lost. Two copies
+// that both accept writes have different ones. The absence of errors shows neither, because a connection pool reconnects silently.
+type Identity string
+
 // Row is one row of a result. It is valid only during the call that receives it.
 type Row interface {
 	Scan(destinations ...any) error
@@ -35,7 +42,11 @@ type statement struct {
 }
 
 // Batch is a list of statements. The zero value is empty.
-type Batch struct{ statements []statement }
+type Batch struct {
+	// Identity, unless it is empty, makes the batch fail without any change on a database that has another.
+	Identity   Identity
+	statements []statement
+}
 
 // Exec adds a statement whose result is not needed.
 func (b *Batch) Exec(query string, arguments ...any) { b.Query(nil, query, arguments...) }
@@ -50,7 +61,9 @@ func (b *Batch) Query(visit func(Row) error, query string, arguments ...any) {
 func (b *Batch) Len() int { return len(b.statements) }
 
 type driver interface {
-	runBatch(ctx context.Context, statements []statement, isWrite bool) error
+	runBatch(ctx context.Context, batch *Batch, isWrite bool) error
+	// getIdentityQuery returns the statement whose only value is the Identity.
+	getIdentityQuery() string
 	// getSchemaLock returns a statement that excludes the migrations of other processes, or "" if every write does.
 	getSchemaLock() string
 	isConstraintError(err error) bool
@@ -63,9 +76,13 @@ type DB struct {
 	failureCount atomic.Uint64
 }
 
-// CountFailures returns how many batches have failed for another reason than a constraint or their context. Each may have
-// been a failover, which the reconnection hides from other callers.
+// CountFailures returns how many batches have failed for another reason than a constraint or their context.
 func (db *DB) CountFailures() uint64 { return db.failureCount.Load() }
+
+// QueryIdentity adds the statement that sets identity to that of the database which runs batch.
+func (db *DB) QueryIdentity(batch *Batch, identity *Identity) {
+	batch.Query(ScanInto((*string)(identity)), db.driver.getIdentityQuery())
+}
 
 // IsURL reports whether Open treats location as a PostgreSQL URL.
 func IsURL(location string) bool { return strings.Contains(location, "://") }
@@ -94,12 +111,12 @@ func (db *DB) Read(ctx context.Context, batch *Batch) error { return db.runBatch
 
 // Query is Read for one statement.
 func (db *DB) Query(ctx context.Context, visit func(Row) error, query string, arguments ...any) error {
-	return db.Read(ctx, &Batch{[]statement{{query, arguments, visit}}})
+	return db.Read(ctx, &Batch{statements: []statement{{query, arguments, visit}}})
 }
 
 // Exec is Write for one statement.
 func (db *DB) Exec(ctx context.Context, query string, arguments ...any) error {
-	return db.Write(ctx, &Batch{[]statement{{query, arguments, nil}}})
+	return db.Write(ctx, &Batch{statements: []statement{{query, arguments, nil}}})
 }
 
 // ScanInto returns a visit function for a result of at most one row. Without a row, destinations keep their values.
@@ -111,7 +128,7 @@ func (db *DB) runBatch(ctx context.Context, batch *Batch, isWrite bool) error {
 	if batch.Len() == 0 {
 		return nil
 	}
-	err := db.driver.runBatch(ctx, batch.statements, isWrite)
+	err := db.driver.runBatch(ctx, batch, isWrite)
 	switch {
 	case err == nil:
 		return nil

@@ -48,6 +48,26 @@ func TestBothDatabasesBehaveAlike(t *testing.T) {
 	})
 }
 
+func TestBatchFailsOnADatabaseWithAnotherIdentity(t *testing.T) {
+	custodytest.RunOnEachDatabase(t, func(t *testing.T, location string) {
+		db := custodytest.OpenDatabase(t, location, database.Schema{Name: "test", Migrations: [][]string{{`CREATE TABLE items (id BIGINT)`}}})
+		var read, write database.Batch
+		db.QueryIdentity(&read, &write.Identity)
+		require.NoError(t, db.Read(t.Context(), &read))
+		write.Exec(`INSERT INTO items VALUES (1)`)
+		require.NoError(t, db.Write(t.Context(), &write))
+
+		if database.IsURL(location) { // A restore of a dump creates each table again.
+			require.NoError(t, db.Exec(t.Context(), `DROP TABLE schema_versions`))
+		}
+		custodytest.OpenDatabase(t, location)
+		require.ErrorContains(t, db.Write(t.Context(), &write), "restored or replaced")
+		var count int
+		require.NoError(t, db.Query(t.Context(), database.ScanInto(&count), `SELECT count(*) FROM items`))
+		require.Equal(t, 1, count)
+	})
+}
+
 func TestFrozenClientLosesItsLocks(t *testing.T) {
 	server := custodytest.StartPostgres(t)
 	server.RunSQL(`CREATE TABLE counters (value BIGINT); INSERT INTO counters VALUES (0)`)

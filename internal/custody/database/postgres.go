@@ -30,7 +30,12 @@ const (
 	postgresConnections = 16
 
 	constraintErrorClass = "23"
+	divisionByZeroCode   = "22012"
 )
+
+// postgresIdentity has the start of the server, which a promoted standby does not share, and the object IDs that a restore of a dump changes.
+const postgresIdentity = `concat(extract(epoch FROM pg_postmaster_start_time()), '/',
+	(SELECT oid FROM pg_database WHERE datname = current_database()), '/', CAST(to_regclass('schema_versions') AS OID))`
 
 // endStalledSessions ends each session of a custody replica that holds a lock which another needs, and has waited a second for
 // its client. A client that freezes or loses its host in the middle of a batch causes that, and the server has no timeout for it.
@@ -119,12 +124,14 @@ func (d *postgresDriver) getSchemaLock() string {
 	return `SELECT pg_advisory_xact_lock(hashtext('proofrelay custody schema'))`
 }
 
+func (d *postgresDriver) getIdentityQuery() string { return `SELECT ` + postgresIdentity }
+
 func (d *postgresDriver) isConstraintError(err error) bool {
 	failure, ok := errors.AsType[*pgconn.PgError](err)
 	return ok && strings.HasPrefix(failure.Code, constraintErrorClass)
 }
 
-func (d *postgresDriver) runBatch(parent context.Context, statements []statement, isWrite bool) error {
+func (d *postgresDriver) runBatch(parent context.Context, source *Batch, isWrite bool) error {
 	ctx, cancel := context.WithCancel(parent)
 	defer cancel()
 	timer := time.AfterFunc(postgresTimeout, cancel)
@@ -132,6 +139,8 @@ func (d *postgresDriver) runBatch(parent context.Context, statements []statement
 	var batch pgx.Batch
 	if isWrite {
 		batch.Queue("BEGIN ISOLATION LEVEL READ COMMITTED")
+		// The server keeps its identity when it recovers from the crash of one session, which loses asynchronous commits.
+		batch.Queue(`SELECT set_config('synchronous_commit', 'local', true) WHERE current_setting('synchronous_commit') = 'off'`)
 		defer time.AfterFunc(stallCheckInterval, func() { d.checkStalls(ctx) }).Stop()
 	} else {
 		batch.Queue("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")
@@ -139,7 +148,11 @@ func (d *postgresDriver) runBatch(parent context.Context, statements []statement
 	// A prepared statement keeps the sequential scan that suited a small table, however much the table grows. The cost that
 	// this setting gives an unavoidable scan would trigger compilation.
 	batch.Queue(`SELECT set_config('enable_seqscan', 'off', true), set_config('jit', 'off', true)`)
-	for _, s := range statements {
+	if source.Identity != "" {
+		// The COMMIT is sent with this statement, so only an error of the server can prevent it.
+		batch.Queue(`SELECT 1 / CAST(`+postgresIdentity+` = $1 AS INTEGER)`, string(source.Identity))
+	}
+	for _, s := range source.statements {
 		batch.Queue(s.query, s.arguments...).Query(func(rows pgx.Rows) error {
 			for timer.Reset(postgresTimeout); s.visit != nil && rows.Next(); timer.Reset(postgresTimeout) {
 				if err := s.visit(rows); err != nil {
@@ -163,6 +176,9 @@ func (d *postgresDriver) runBatch(parent context.Context, statements []statement
 	}
 	if !d.isConstraintError(err) {
 		d.pool.Reset() // After a failover, each other connection would fail or time out too.
+	}
+	if failure, ok := errors.AsType[*pgconn.PgError](err); ok && failure.Code == divisionByZeroCode && source.Identity != "" {
+		return errOtherIdentity
 	}
 	if ctx.Err() != nil {
 		return fmt.Errorf("the server sent nothing for %s", postgresTimeout)

@@ -1,7 +1,9 @@
 package database
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"database/sql"
 	"errors"
 	"fmt"
@@ -49,7 +51,11 @@ func openSQLite(ctx context.Context, path string) (driver, error) {
 	}
 	d.readers.SetMaxOpenConns(sqliteReaderCount)
 	d.readers.SetMaxIdleConns(sqliteReaderCount)
-	if err := d.writer.PingContext(ctx); err != nil {
+	// The file may be a copy, so each process that opens it gives it a new identity.
+	var batch Batch
+	batch.Exec(`CREATE TABLE IF NOT EXISTS database_identity (singleton BIGINT PRIMARY KEY, token TEXT NOT NULL)`)
+	batch.Exec(`INSERT OR REPLACE INTO database_identity VALUES (1, $1)`, rand.Text())
+	if err := d.runBatch(ctx, &batch, true); err != nil {
 		return nil, errors.Join(fmt.Errorf("open database %s: %w", path, err), d.close())
 	}
 	return d, nil
@@ -59,13 +65,15 @@ func (d *sqliteDriver) close() error { return errors.Join(d.readers.Close(), d.w
 
 func (d *sqliteDriver) getSchemaLock() string { return "" }
 
+func (d *sqliteDriver) getIdentityQuery() string { return `SELECT token FROM database_identity` }
+
 func (d *sqliteDriver) isConstraintError(err error) bool {
 	const primaryCodeMask = 0xff
 	failure, ok := errors.AsType[*sqlite.Error](err)
 	return ok && failure.Code()&primaryCodeMask == sqlite3.SQLITE_CONSTRAINT
 }
 
-func (d *sqliteDriver) runBatch(ctx context.Context, statements []statement, isWrite bool) error {
+func (d *sqliteDriver) runBatch(ctx context.Context, batch *Batch, isWrite bool) error {
 	pool := d.readers
 	if isWrite {
 		pool = d.writer
@@ -81,8 +89,14 @@ func (d *sqliteDriver) runBatch(ctx context.Context, statements []statement, isW
 		return err
 	}
 	defer func() { _ = tx.Rollback() }() // It does nothing after a commit, and closes the prepared statements.
+	if batch.Identity != "" {
+		var identity Identity
+		if err := tx.QueryRow(d.getIdentityQuery()).Scan(&identity); err != nil || identity != batch.Identity {
+			return cmp.Or(err, errOtherIdentity)
+		}
+	}
 	prepared := make(map[string]*sqliteStatement)
-	for _, s := range statements {
+	for _, s := range batch.statements {
 		if prepared[s.query] == nil {
 			if prepared[s.query], err = prepareStatement(tx, s.query); err != nil {
 				return err

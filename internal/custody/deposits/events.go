@@ -50,7 +50,7 @@ type blockDeposit struct {
 }
 
 // buildEvents returns the events of pages in order. It looks the receivers up on several connections.
-func (s *Scanner) buildEvents(ctx context.Context, pages []client.DepositPage) ([]events.Event, error) {
+func (s *Scanner) buildEvents(ctx context.Context, identity database.Identity, pages []client.DepositPage) ([]events.Event, error) {
 	var all []blockDeposit
 	for _, page := range pages {
 		for index := range page.Deposits {
@@ -63,7 +63,7 @@ func (s *Scanner) buildEvents(ctx context.Context, pages []client.DepositPage) (
 	group.SetLimit(maxConcurrentLookups)
 	for index, chunk := range chunks {
 		group.Go(func() (err error) {
-			reported[index], err = s.selectEvents(ctx, chunk)
+			reported[index], err = s.selectEvents(ctx, identity, chunk)
 			return err
 		})
 	}
@@ -71,12 +71,12 @@ func (s *Scanner) buildEvents(ctx context.Context, pages []client.DepositPage) (
 	return slices.Concat(reported...), err
 }
 
-func (s *Scanner) selectEvents(ctx context.Context, chunk []blockDeposit) (reported []events.Event, _ error) {
+func (s *Scanner) selectEvents(ctx context.Context, identity database.Identity, chunk []blockDeposit) (reported []events.Event, _ error) {
 	receivers := make([]protocol.Address, len(chunk))
 	for index, deposit := range chunk {
 		receivers[index] = deposit.Receiver
 	}
-	var batch database.Batch
+	batch := database.Batch{Identity: identity}
 	records := queryAddresses(&batch, s.ledger.ID(), receivers)
 	if err := s.service.DB.Read(ctx, &batch); err != nil {
 		return nil, err

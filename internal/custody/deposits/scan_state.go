@@ -18,6 +18,8 @@ const maxHeight = math.MaxInt64
 // scanState is a ledger's row of deposit_scans, with its rows of deposit_scan_requests applied.
 type scanState struct {
 	ledgerID string
+	// identity is that of the database which had the row.
+	identity database.Identity
 	// firstHeight is that of Service.FirstHeights.
 	firstHeight uint64
 	// token changes with every write of the row. It is 0 before the first.
@@ -33,6 +35,7 @@ type scanState struct {
 // queryScanState adds the statements that fill the result. They must run on one snapshot.
 func (s *Service) queryScanState(batch *database.Batch, ledgerID string) *scanState {
 	state := &scanState{ledgerID: ledgerID, firstHeight: s.FirstHeights[ledgerID]}
+	s.DB.QueryIdentity(batch, &state.identity)
 	batch.Query(func(row database.Row) error {
 		var pending []byte
 		err := row.Scan(&state.token, &state.nextHeight, &state.blockTimeMs, &pending)

@@ -175,9 +175,9 @@ func (s *Scanner) commitPages(ctx context.Context, pages []client.DepositPage) (
 		if state.nextHeight > 0 && len(state.pending.Intersect(eventlog.HeightRange{First: firstHeight, Last: lastPage.Height})) == 0 {
 			return state.pending, nil
 		}
-		// This lookup follows the read of state, so it sees the address of every request that markScanned deletes.
-		reported, err := s.buildEvents(ctx, pages)
-		var batch database.Batch
+		// This lookup follows the read of state on the same database, so it sees the address of every request that markScanned deletes.
+		reported, err := s.buildEvents(ctx, state.identity, pages)
+		batch := database.Batch{Identity: state.identity}
 		var isStored bool
 		if err := cmp.Or(err, state.markScanned(&batch, firstHeight, lastPage, &isStored)); err != nil {
 			return nil, err

@@ -133,10 +133,10 @@ func (t acceptedTotals) reserveAmount(baselines amounts[token], content Content)
 
 // computeBaselines returns, for each token with a daily limit, the sum of the invariant minus the counter. It adds the keys of
 // the pending rows that do not fit to excessKeys.
-func (s *Service) computeBaselines(ctx context.Context, excessKeys map[string]bool) (amounts[token], error) {
+func (s *Service) computeBaselines(ctx context.Context, identity database.Identity, excessKeys map[string]bool) (amounts[token], error) {
 	baselines := make(amounts[token])
 	for _, ledger := range s.policy.dailyLedgers {
-		used, counters, err := s.computeUsedAmounts(ctx, ledger, excessKeys)
+		used, counters, err := s.computeUsedAmounts(ctx, identity, ledger, excessKeys)
 		if err != nil {
 			return nil, fmt.Errorf("compute today's total of ledger %s: %w", ledger.ID(), err)
 		}
@@ -152,14 +152,14 @@ func (s *Service) computeBaselines(ctx context.Context, excessKeys map[string]bo
 
 // computeUsedAmounts returns the sum of the invariant by denom, and the counters of the same snapshot.
 func (s *Service) computeUsedAmounts(
-	ctx context.Context, ledger *client.Ledger, excessKeys map[string]bool,
+	ctx context.Context, identity database.Identity, ledger *client.Ledger, excessKeys map[string]bool,
 ) (used amounts[string], counters amounts[token], _ error) {
 	// The tip precedes the snapshot, so its blocks have no withdrawal that the counters gain later.
 	tip, err := ledger.GetTip(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
-	var batch database.Batch
+	batch := database.Batch{Identity: identity}
 	var pending []*Withdrawal
 	var savedHeight uint64
 	checkpoint := "{}"

@@ -16,8 +16,9 @@ import (
 )
 
 // A session is a period in which the database has kept all writes of this replica. Each write increments a sequence number
-// in the replica's row, and fails if that is lower than the replica remembers. A heartbeat writes four times a second. Any
-// failure of the database ends the session, because a failover may have lost writes of this replica or of another.
+// in the replica's row, and fails if that is lower than the replica remembers. It also fails on a database with another
+// identity, because a failover may have lost writes of another replica only. A heartbeat writes four times a second. Any
+// failure of the database ends the session.
 //
 // A new session first restores the rows that the replica still has in memory. It may then sign for them again, but it
 // admits no new withdrawal until it is settled, which means that no withdrawal without a row can still be paid. Either of
@@ -52,8 +53,9 @@ type session struct {
 	isSettled atomic.Bool
 	// hasExpired means that no transaction from before the session is valid.
 	hasExpired atomic.Bool
-	// failureCount is that of the database at the start.
+	// failureCount and identity are those of the database at the start.
 	failureCount uint64
+	identity     database.Identity
 	// baselines is the latest result of computeBaselines. It is nil until the session is ready for admissions.
 	baselines atomic.Pointer[amounts[token]]
 	// excessKeys is stored before baselines.
@@ -107,7 +109,7 @@ func (n *session) write(addStatements func(*database.Batch), onCommit func()) er
 	if n.ctx.Err() != nil {
 		return database.ErrUnavailable
 	}
-	var batch database.Batch
+	batch := database.Batch{Identity: n.identity}
 	batch.Exec(lockReplica, s.replicaID)
 	// If the row is missing or behind, the subquery gives NULL, which the column refuses.
 	batch.Exec(`INSERT INTO replicas VALUES ($1, (SELECT sequence + 1 FROM replicas WHERE id = $1 AND sequence = $2), $3)
@@ -156,7 +158,7 @@ func (s *Service) runSession(ctx context.Context) error {
 	n.ctx, n.end = context.WithCancelCause(ctx)
 	defer n.end(nil)
 	n.setFailure(errors.New("the replica is waiting until earlier transactions have expired, which takes up to a minute after a start"))
-	if err := s.restoreRows(n.ctx); err != nil {
+	if err := n.restoreRows(); err != nil {
 		return err
 	}
 	s.session.Store(n)
@@ -176,7 +178,8 @@ func (s *Service) runSession(ctx context.Context) error {
 func (n *session) setFailure(err error) { n.failure.Store(&err) }
 
 // restoreRows makes the database and the tracker agree, and registers the replica.
-func (s *Service) restoreRows(ctx context.Context) error {
+func (n *session) restoreRows() error {
+	s, ctx := n.service, n.ctx
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	items := s.tracker.listItems()
@@ -187,6 +190,7 @@ func (s *Service) restoreRows(ctx context.Context) error {
 	var read, write database.Batch
 	var owned, lost []*Withdrawal
 	var rowCount int
+	s.DB.QueryIdentity(&read, &n.identity)
 	totals := s.readAcceptedTotals(&read)
 	read.Query(database.ScanInto(&rowCount), `SELECT count(*) FROM replicas WHERE id = $1`, s.replicaID)
 	read.Query(collectRows(&owned), `SELECT `+withdrawalColumns+` FROM withdrawals WHERE owner = $1`, s.replicaID)
@@ -200,6 +204,7 @@ func (s *Service) restoreRows(ctx context.Context) error {
 	}
 	// The new sequence number exceeds that of any write whose result is unknown. It is NULL if the row was deleted since the read.
 	s.sequence += 2
+	write.Identity = n.identity
 	write.Exec(lockReplica, s.replicaID)
 	write.Exec(`INSERT INTO replicas VALUES ($1, CASE WHEN (SELECT count(*) FROM replicas WHERE id = $1) = $3 THEN CAST($2 AS BIGINT) END, FALSE)
 		ON CONFLICT (id) DO UPDATE SET sequence = $2, is_settled = FALSE`, s.replicaID, s.sequence, rowCount)
@@ -388,7 +393,7 @@ func (n *session) updateBaselines() error {
 	for {
 		delay := baselineInterval
 		excessKeys := make(map[string]bool)
-		if baselines, err := s.computeBaselines(n.ctx, excessKeys); err == nil {
+		if baselines, err := s.computeBaselines(n.ctx, n.identity, excessKeys); err == nil {
 			if n.excessKeys.Store(&excessKeys); n.baselines.Swap(&baselines) == nil {
 				s.Logger.Info("accepting withdrawals")
 			}

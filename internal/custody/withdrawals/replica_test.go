@@ -1,10 +1,50 @@
 package withdrawals
 
 import (
+	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/internal/custody/custodytest"
+	"github.com/proofrelay/proofrelay/internal/custody/database"
 )
+
+// startSession registers a replica without a ledger, and sends no heartbeat.
+func startSession(t *testing.T, location string) *session {
+	s := &Service{policy: new(policy), tracker: newTracker(), knownPeers: make(map[string]bool)}
+	s.DB = custodytest.OpenDatabase(t, location, Schemas...)
+	n := &session{service: s}
+	n.ctx, n.end = context.WithCancelCause(t.Context())
+	require.NoError(t, n.restoreRows())
+	require.NoError(t, n.write(nil, nil))
+	return n
+}
+
+// The new server has every write of the idle replica, and no query of that replica fails.
+func TestSessionEndsOnAnotherServer(t *testing.T) {
+	t.Run("failover", func(t *testing.T) {
+		t.Parallel()
+		primary := custodytest.StartPostgres(t)
+		standby := primary.StartStandby()
+		n := startSession(t, primary.GetFailoverURL(standby))
+		standby.AwaitReplication(primary)
+		primary.Kill()
+		standby.Promote()
+		time.Sleep(1100 * time.Millisecond) // The pool tests a connection that was idle for a second, and replaces it.
+		require.ErrorIs(t, n.write(nil, nil), database.ErrUnavailable)
+		require.Error(t, n.ctx.Err())
+	})
+	t.Run("restart behind PgBouncer", func(t *testing.T) {
+		t.Parallel()
+		server := custodytest.StartPostgres(t)
+		n := startSession(t, server.StartConnectionPool())
+		server.Restart()
+		require.ErrorIs(t, n.write(nil, nil), database.ErrUnavailable)
+		require.Error(t, n.ctx.Err())
+	})
+}
 
 func TestSessionSettlesOnlyWithACompleteListOfWritingReplicas(t *testing.T) {
 	for name, test := range map[string]struct {
