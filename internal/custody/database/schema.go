@@ -17,6 +17,9 @@ type Schema struct {
 // search. To PostgreSQL it is a comment.
 const Clustered = " /* clustered */"
 
+// PostgresOnly may end a statement of a migration. SQLite skips that statement.
+const PostgresOnly = " /* postgres only */"
+
 const createVersionTable = `CREATE TABLE IF NOT EXISTS schema_versions (name TEXT, version BIGINT, PRIMARY KEY (name, version))`
 
 // Migrate brings the database to the version of each of schemas, and refuses a newer one. Several processes may call it at once.

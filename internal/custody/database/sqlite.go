@@ -97,6 +97,9 @@ func (d *sqliteDriver) runBatch(ctx context.Context, batch *Batch, isWrite bool)
 	}
 	prepared := make(map[string]*sqliteStatement)
 	for _, s := range batch.statements {
+		if strings.HasSuffix(s.query, PostgresOnly) {
+			continue
+		}
 		if prepared[s.query] == nil {
 			if prepared[s.query], err = prepareStatement(tx, s.query); err != nil {
 				return err

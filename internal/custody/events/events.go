@@ -31,6 +31,9 @@ var Schema = database.Schema{Name: "events", Migrations: [][]string{{
 	`CREATE INDEX event_tasks_by_due_time ON event_tasks (queue, due_ms, position)`,
 }, {
 	`INSERT INTO event_log VALUES (0)`, // PostgreSQL prepares a whole batch before it creates a table.
+}, {
+	// PostgreSQL refuses to update a published table that has neither a primary key nor this setting.
+	`ALTER TABLE event_log REPLICA IDENTITY FULL` + database.PostgresOnly,
 }}}
 
 // Event is one entry of the log.

@@ -125,6 +125,14 @@ func TestCursorSkipsNothingOnAPromotedReplicaThatLostCommits(t *testing.T) {
 	}
 }
 
+func TestEventsAreAppendedWhileAllTablesArePublished(t *testing.T) {
+	server := custodytest.StartPostgres(t)
+	db := custodytest.OpenDatabase(t, server.URL, Schema)
+	server.RunSQL(`CREATE PUBLICATION warehouse FOR ALL TABLES`)
+	require.NoError(t, appendIDs(t, db, "a"))
+	require.Equal(t, []string{"a"}, new(reader).readToEnd(t, db))
+}
+
 func TestCursorOfALostDatabaseStartsAgain(t *testing.T) {
 	var r reader
 	for _, ids := range [][]string{listIDs("a", 120), listIDs("b", 300)} {
