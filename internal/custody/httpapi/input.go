@@ -51,28 +51,35 @@ func DecodeBody(request *http.Request, maxSize int64, destination any) error {
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
 		return Invalidf("the body continues after its JSON value")
 	}
-	return checkDistinctFields(body)
+	if !bytes.HasPrefix(bytes.TrimSpace(body), []byte("{")) {
+		return Invalidf("the body is not a JSON object")
+	}
+	return checkDistinctFields(json.NewDecoder(bytes.NewReader(body)))
 }
 
-// checkDistinctFields refuses a valid JSON object that has a field twice. Decoding would take the last value, whereas a proxy
-// that approves requests may take the first.
-func checkDistinctFields(body []byte) error {
-	decoder := json.NewDecoder(bytes.NewReader(body))
-	if start, _ := decoder.Token(); start != json.Delim('{') {
-		return Invalidf("the body is not a JSON object")
+// checkDistinctFields reads one valid JSON value, and refuses it if an object at any depth has a field twice. Decoding would take
+// the last value, whereas a proxy that approves requests may take the first.
+func checkDistinctFields(decoder *json.Decoder) error {
+	start, err := decoder.Token()
+	if _, isNested := start.(json.Delim); !isNested {
+		return err
 	}
 	var names []string
 	for decoder.More() {
-		token, _ := decoder.Token()
-		name, _ := token.(string)
-		if slices.ContainsFunc(names, func(other string) bool { return strings.EqualFold(name, other) }) {
-			return Invalidf("the body has the field %s twice", protocol.QuoteText(name))
+		if start == json.Delim('{') {
+			token, _ := decoder.Token()
+			name, _ := token.(string)
+			if slices.ContainsFunc(names, func(other string) bool { return strings.EqualFold(name, other) }) {
+				return Invalidf("the body has the field %s twice", protocol.QuoteText(name))
+			}
+			names = append(names, name)
 		}
-		if names = append(names, name); decoder.Decode(new(json.RawMessage)) != nil {
-			return Invalidf("field %s has no value", protocol.QuoteText(name))
+		if err := checkDistinctFields(decoder); err != nil {
+			return err
 		}
 	}
-	return nil
+	_, err = decoder.Token()
+	return err
 }
 
 // ParseQuery returns the query parameters. It refuses a repeated one, and one that is not among names.

@@ -185,6 +185,15 @@ func (s *Sender) postEvent(ctx context.Context, event events.Event) (requestedDe
 	if response.StatusCode/100 == 2 {
 		return 0, nil
 	}
-	seconds, _ := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 16)
-	return min(time.Duration(seconds)*time.Second, maxRetryDelay), fmt.Errorf("the receiver answered with status %d", response.StatusCode)
+	return parseRetryAfter(response.Header.Get("Retry-After"), time.Now()), fmt.Errorf("the receiver answered with status %d", response.StatusCode)
+}
+
+// parseRetryAfter takes a number of seconds or an HTTP date. It returns 0 for any other value, and at most maxRetryDelay.
+func parseRetryAfter(value string, now time.Time) time.Duration {
+	seconds, _ := strconv.ParseUint(value, 10, 16) // A number that is out of range gives the highest one.
+	delay := time.Duration(seconds) * time.Second
+	if retryTime, err := http.ParseTime(value); err == nil {
+		delay = retryTime.Sub(now)
+	}
+	return min(max(delay, 0), maxRetryDelay)
 }

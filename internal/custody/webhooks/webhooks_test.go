@@ -99,3 +99,13 @@ func TestInvalidSettingsAreRefusedAndNotQuoted(t *testing.T) {
 		require.NotRegexp(t, `AAAA|c2Vj|secret@`, err.Error())
 	}
 }
+
+func TestRetryAfterIsSecondsOrADate(t *testing.T) {
+	now := time.Date(2030, time.January, 31, 12, 0, 0, 0, time.UTC)
+	for value, expected := range map[string]time.Duration{
+		"": 0, "soon": 0, "10": 10 * time.Second, "9999999": maxRetryDelay,
+		"Thu, 31 Jan 2030 12:00:10 GMT": 10 * time.Second, "Thu, 31 Jan 2030 11:00:00 GMT": 0, "Fri, 01 Feb 2030 12:00:00 GMT": maxRetryDelay,
+	} {
+		require.Equal(t, expected, parseRetryAfter(value, now), value)
+	}
+}
