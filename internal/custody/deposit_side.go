@@ -72,15 +72,12 @@ func (c *depositConfig) listColdAddresses() (addresses []string) {
 }
 
 // addDepositSide adds the routes and the loops of addresses, events, sweeps and webhooks.
-func (s *service) addDepositSide(ctx context.Context) (err error) {
+func (s *service) addDepositSide(ctx context.Context) error {
 	receiver := &deposits.Service{DB: s.db, Client: s.client, HotAddress: s.hotAddress, FirstHeights: s.config.Deposits.FirstHeights}
 	for ledgerID := range receiver.FirstHeights {
 		if _, err := s.client.GetLedger(ledgerID); err != nil {
 			return fmt.Errorf("deposits.first_heights: %w", err)
 		}
-	}
-	if receiver.ColdAddresses, err = s.parseColdAddresses(); err != nil {
-		return err
 	}
 	if path := s.config.Deposits.SeedFile; path != "" {
 		key, err := keyfile.Read(s.config.resolvePath(path), keyfile.NewPassphraseSource(s.config.PassphraseFile).Get)
@@ -160,11 +157,15 @@ func (s *service) addSweeps(receiver *deposits.Service) error {
 	if interval < minSweepInterval {
 		return fmt.Errorf("sweep.interval is %s, expected at least %s", interval, minSweepInterval)
 	}
+	coldAddresses, err := s.parseColdAddresses()
+	if err != nil {
+		return err
+	}
 	for _, ledger := range s.client.Ledgers() {
 		config := s.config.Sweep.Ledgers[ledger.ID()]
 		sweeper := &sweeps.Sweeper{
 			DB: s.db, Ledger: ledger, Logger: s.logger, HotAddress: s.hotAddress, Interval: interval, MinAmounts: config.MinAmounts,
-			Seed: receiver.Seed, HotSigner: s.signer, ColdAddress: receiver.ColdAddresses[ledger.ID()], MaxHotAmounts: config.MaxHotAmounts,
+			Seed: receiver.Seed, HotSigner: s.signer, ColdAddress: coldAddresses[ledger.ID()], MaxHotAmounts: config.MaxHotAmounts,
 			SumUnpaid: s.withdrawals.SumUnpaid,
 		}
 		if sweeper.Seed != nil {

@@ -51,9 +51,10 @@ func testDepositsSurviveKills(t *testing.T, w *testWallet) {
 	}
 
 	const deposited = customerCount * roundCount * amount
+	const swept = deposited - customerCount // Each address keeps one base unit.
 	sums, cursor := make(map[string]int), ""
 	var ids []string
-	for deadline := time.Now().Add(testTimeout); sums["cold"]+sums["fee"] < deposited; {
+	for deadline := time.Now().Add(testTimeout); sums["cold"]+sums["fee"] < swept; {
 		require.False(t, time.Now().After(deadline), "%v", sums)
 		page := replicas[rand.N(2)].getObject("/v1/events?wait=1&cursor=" + cursor)
 		cursor = page["cursor"].(string)
@@ -70,7 +71,7 @@ func testDepositsSurviveKills(t *testing.T, w *testWallet) {
 			ids = append(ids, event["id"].(string))
 		}
 	}
-	require.Equal(t, [2]int{deposited, deposited}, [2]int{sums["deposit"], sums["cold"] + sums["fee"]})
+	require.Equal(t, [2]int{deposited, swept}, [2]int{sums["deposit"], sums["cold"] + sums["fee"]})
 	require.Equal(t, sums["cold"], w.sumReceived())
 	balances, err := w.network.Kestrel.GetBalances(t.Context(), w.key.Address())
 	require.NoError(t, err)

@@ -42,6 +42,7 @@ func TestServiceWithFaultyEndpoints(t *testing.T) {
 		"one of two gateways cannot end a withdrawal":   testIgnoresDeniedHistory,
 		"a new database pays without earlier blocks":    testPaysWithoutEarlierBlocks,
 		"a gateway that withholds blocks stops no scan": testScansPastWithheldBlocks,
+		"a replica that is cut off gives up its work":   testTakesOverIsolatedReplica,
 		"a window that signing refuses stops the start": testRefusesInvalidWindow,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -56,6 +57,10 @@ type gatewayFault func(http.ResponseWriter, *http.Request) (isAnswered bool)
 
 // startBehindFaults runs the service on a new database, with only the gateways listed. Gateway i has faults[i].
 func (w *testWallet) startBehindFaults(settings string, faults ...gatewayFault) *testReplica {
+	return w.runReplica(w.configureFaults(settings, faults...))
+}
+
+func (w *testWallet) configureFaults(settings string, faults ...gatewayFault) *Config {
 	network, err := client.LoadNetwork(w.network.NetworkPath())
 	require.NoError(w.t, err)
 	text, err := os.ReadFile(w.network.NetworkPath())
@@ -82,7 +87,7 @@ func (w *testWallet) startBehindFaults(settings string, faults ...gatewayFault) 
 	require.NoError(w.t, err)
 	config.NetworkFile = filepath.Join(directory, "network.toml")
 	require.NoError(w.t, os.WriteFile(config.NetworkFile, []byte(strings.NewReplacer(replacements...).Replace(string(text))), 0o600))
-	return w.runReplica(config)
+	return config
 }
 
 // The first gateway claims that it has searched no block for the outcome of a transfer that has timed out.
@@ -168,6 +173,30 @@ func testScansPastWithheldBlocks(t *testing.T, w *testWallet) {
 		require.False(t, time.Now().After(deadline))
 	}
 	require.NotNil(t, faultyHost.Load())
+}
+
+func testTakesOverIsolatedReplica(t *testing.T, w *testWallet) {
+	var isCutOff atomic.Bool
+	refuseAll := func(writer http.ResponseWriter, _ *http.Request) bool {
+		if !isCutOff.Load() {
+			return false
+		}
+		writer.WriteHeader(http.StatusBadGateway)
+		return true
+	}
+	config := w.configureFaults("", refuseAll, refuseAll)
+	connected := w.startReplica(config.Database, "")
+	isolated := w.runReplica(config)
+	isolated.startWithdrawal("1", w.buildBody("kestrel", "kestrel", 150_000))
+	isCutOff.Store(true)
+	require.Eventually(t, func() bool {
+		return strings.Contains(fmt.Sprint(isolated.getObject("/v1/status")["waiting_reason"]), "needs an answer of ledger")
+	}, testTimeout, testPollInterval)
+	w.addFunds(w.network.Kestrel, "uusd", 1_000_000)
+	connected.awaitField("1", "state", "paid")
+	isCutOff.Store(false)
+	require.Eventually(t, func() bool { return isolated.getObject("/v1/status")["ready"] == true }, testTimeout, testPollInterval)
+	w.requireReceived(150_000)
 }
 
 func testRefusesInvalidWindow(t *testing.T, w *testWallet) {

@@ -20,7 +20,6 @@ func TestKnownBugTwoPrimariesPayTwice(t *testing.T) {
 	network := devnettest.Start(t, func(options *devnet.Options) { options.SetValidatorCount(1) })
 	for name, test := range map[string]struct{ settings, secondID, secondLedgerID string }{
 		"one ID on both ledgers": {"", "1", "osprey"},
-		"the daily limit":        {dailyLimitSettings, "2", "kestrel"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -277,7 +277,7 @@ components:
         receiver: { type: string, description: An address of either ledger. }
         denom: { type: string, description: The token's name on the ledger that pays. }
         amount: { $ref: "#/components/schemas/Amount" }
-        memo: { type: string, maxLength: 256, description: Public text. The default is the ID. }
+        memo: { type: string, maxLength: 256, description: Public text. The default is none. }
     Withdrawal:
       type: object
       description: It lacks receiver, denom and amount if only a cancellation of the ID is known.
@@ -302,7 +302,7 @@ components:
         ledger: { type: string, description: It is optional beside address. }
         address: { type: string, description: "If it is omitted, the address derives from the seed and customer_id." }
         customer_id: { type: string, maxLength: 256 }
-        start_height: { type: integer, description: "The first block whose deposits are reported. 0 keeps the stored height, or selects the next block." }
+        start_height: { type: integer, description: "The first block whose deposits are reported. 0 keeps the stored height, or selects the next block, or block 1 for a derived address that has had a deposit." }
     Registrations:
       type: object
       required: [addresses]

@@ -76,6 +76,14 @@ func TestService(t *testing.T) {
 	runOnWallet("a forgotten transaction binds its ID and counts", testWaitsForForgottenTransaction)
 	runOnWallet("payments of other programs are recognized", testRecognizesOtherPrograms)
 	runOnWallet("limits hold across replicas", testSharesLimits)
+	runOnWallet("the limit holds on two primaries", testKeepsLimitOnTwoPrimaries)
+	runOnWallet("a lower validity does not shorten the wait", testWaitsForEarlierValidity)
+	runOnWallet("another program's payment holds up a waiting withdrawal", testHoldsWithdrawalAfterOtherPayments)
+	runOnWallet("a sweep to an earlier cold address stays a sweep", testIgnoresEarlierColdSweep)
+	runOnWallet("a conflict on the other ledger stops nothing", testRestartsAfterConflictOnOtherLedger)
+	runOnWallet("a cancellation finds a denom that the signer accepts", testCancelsInDenomOfSigner)
+	runOnWallet("a cancellation finds the ledger that has funds", testCancelsOnFundedLedger)
+	runOnWallet("a hanging signer gives each withdrawal a reason", testReportsHangingSigner)
 	runOnWallet("a killed replica is taken over", testTakesOverKilledReplica)
 	runOnWallet("a replica that is paused during a failover keeps the limit", testKeepsLimitAfterPause)
 	runOnWallet("a promoted standby has lost commits", testSurvivesLossyFailover)
@@ -96,11 +104,11 @@ func testPaysOnce(t *testing.T, w *testWallet, location string) {
 	requests.Wait()
 	for _, body := range []string{
 		w.buildBody("kestrel", "kestrel", 2), w.buildBody("kestrel", "osprey", 1), w.buildBody("osprey", "kestrel", 1),
-		strings.Replace(bodies["send"], "{", `{"memo": "",`, 1),
+		strings.Replace(bodies["send"], "{", `{"memo": "rent",`, 1),
 	} {
 		require.Equal(t, "conflict", r.awaitOutcome(http.MethodPut, "send", body), body)
 	}
-	require.Equal(t, "conflict", r.awaitOutcome(http.MethodPut, "SEND", strings.Replace(bodies["send"], "{", `{"memo": "send",`, 1)))
+	require.Equal(t, "conflict", r.awaitOutcome(http.MethodPut, "SEND", bodies["send"]))
 	require.Equal(t, "too_late", r.awaitOutcome(http.MethodDelete, "send", ""))
 	require.ElementsMatch(t, []string{"withdrawal/send/paid", "withdrawal/transfer/paid", "withdrawal/a/ü 1/paid"}, r.awaitEvents(3))
 	w.requireReceived(111)
@@ -176,6 +184,28 @@ func testReportsFailingSigner(t *testing.T, w *testWallet) {
 	signer.isRepaired.Store(true)
 	r.awaitField("1", "state", "paid")
 	require.NotContains(t, r.getObject("/v1/withdrawals/1"), "waiting_reason")
+}
+
+// hangingSigner answers once isResumed is closed.
+type hangingSigner struct {
+	crypto.Signer
+	isResumed chan struct{}
+}
+
+func (s *hangingSigner) Sign(random io.Reader, message []byte, options crypto.SignerOpts) ([]byte, error) {
+	<-s.isResumed
+	return s.Signer.Sign(random, message, options)
+}
+
+func testReportsHangingSigner(_ *testing.T, w *testWallet) {
+	signer := &hangingSigner{w.signer, make(chan struct{})}
+	w.signer = signer
+	r := w.startReplica("custody.db", "")
+	defer close(signer.isResumed)
+	for _, id := range []string{"signing", "queued"} {
+		r.startWithdrawal(id, w.buildBody("kestrel", "kestrel", 1))
+		r.awaitField(id, "waiting_reason", "signer")
+	}
 }
 
 func testSurvivesRandomKills(t *testing.T, w *testWallet) {
@@ -306,7 +336,7 @@ func testMatchesDescription(t *testing.T, w *testWallet) {
 	require.Equal(t, jsonObject{"uusd": "100000"}, statement["opening"])
 	require.Equal(t, jsonObject{"uusd": "99987"}, statement["closing"])
 	row := statement["rows"].([]any)[0].(jsonObject)
-	require.Equal(t, []any{"withdrawal", "-7", "1", "6"}, []any{row["kind"], row["change"], row["memo"], withdrawal["fee"]})
+	require.Equal(t, []any{"withdrawal", "-7", "", "6"}, []any{row["kind"], row["change"], row["memo"], withdrawal["fee"]})
 	today := r.getObject("/v1/accounts/" + hotAddress + "/statement?date=" + time.Now().UTC().Format(time.DateOnly))
 	require.Equal(t, r.getObject("/v1/balances")["accounts"].([]any)[0].(jsonObject)["balances"], today["closing"])
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -30,7 +31,8 @@ type Registration struct {
 	// Address is derived from CustomerID if it is omitted.
 	Address    string `json:"address"`
 	CustomerID string `json:"customer_id,omitempty"`
-	// StartHeight is the first block whose deposits are reported. Zero keeps the stored height, or selects the next block.
+	// StartHeight is the first block whose deposits are reported. Zero keeps the stored height. For an address that the database
+	// lacks it selects the next block, or block 1 if the address is derived and has had a deposit.
 	StartHeight uint64 `json:"start_height"`
 }
 
@@ -38,6 +40,8 @@ type Registration struct {
 type addressRecord struct {
 	customerID  string
 	startHeight uint64
+	// isDerived is not stored. It means that the address is the one that the seed gives customerID.
+	isDerived bool
 	// imported has the blocks whose deposits are part of an imported balance.
 	imported eventlog.Ranges
 }
@@ -54,10 +58,11 @@ var (
 	selectAddresses = database.List{
 		Query: `SELECT address, customer_id, start_height, imported_heights FROM deposit_addresses WHERE ledger = $1 AND address IN (...)`, Item: "?",
 	}
+	// upsertAddresses violates a constraint if an address has another customer.
 	upsertAddresses = database.List{
 		Query: `INSERT INTO deposit_addresses (ledger, address, customer_id, start_height) VALUES ... ON CONFLICT (ledger, address)
-			DO UPDATE SET start_height = excluded.start_height
-			WHERE excluded.start_height < deposit_addresses.start_height AND excluded.customer_id = deposit_addresses.customer_id`,
+			DO UPDATE SET start_height = CASE WHEN excluded.customer_id = deposit_addresses.customer_id THEN excluded.start_height END
+			WHERE excluded.start_height < deposit_addresses.start_height OR excluded.customer_id <> deposit_addresses.customer_id`,
 		Item: "($1, ?, ?, ?)",
 	}
 )
@@ -89,12 +94,18 @@ func queryAddresses(batch *database.Batch, ledgerID string, addresses []protocol
 // that it may lower a start height.
 func (s *Service) Register(ctx context.Context, registrations []Registration) ([]Registration, error) {
 	addresses, failures := make([]protocol.Address, len(registrations)), make([]error, len(registrations))
-	parallel.ForEach(len(registrations), func(index int) { addresses[index], failures[index] = s.resolveAddress(&registrations[index]) })
+	isDerived := make([]bool, len(registrations))
+	parallel.ForEach(len(registrations), func(index int) {
+		r := &registrations[index]
+		hasAddress := r.Address != ""
+		addresses[index], failures[index] = s.resolveAddress(r)
+		isDerived[index] = !hasAddress || (r.StartHeight == 0 && s.Seed != nil && s.Seed.DeriveKey(r.CustomerID).Address() == addresses[index])
+	})
 	groups := make(map[string]*ledgerRegistrations)
 	for index, registration := range registrations {
 		err := failures[index]
 		if err == nil {
-			err = s.addToGroup(groups, registration, addresses[index])
+			err = s.addToGroup(groups, registration, addresses[index], isDerived[index])
 		}
 		if err != nil && len(registrations) > 1 {
 			return nil, httpapi.Invalidf("addresses[%d]: %v", index, err)
@@ -102,33 +113,41 @@ func (s *Service) Register(ctx context.Context, registrations []Registration) ([
 			return nil, err
 		}
 	}
+	err := s.storeGroups(ctx, groups)
+	if errors.Is(err, database.ErrConstraint) { // A concurrent request has registered an address, which the next read finds.
+		err = s.storeGroups(ctx, groups)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for index := range registrations {
+		registrations[index].StartHeight = groups[registrations[index].Ledger].stored[addresses[index]].startHeight
+	}
+	return registrations, nil
+}
+
+// storeGroups writes what is new in groups, and sets their stored records to the result. With a refusal it has written nothing.
+func (s *Service) storeGroups(ctx context.Context, groups map[string]*ledgerRegistrations) error {
 	var reads, writes database.Batch
 	for _, group := range groups {
-		group.stored = queryAddresses(&reads, group.ledger.ID(), slices.Collect(maps.Keys(group.requested)))
+		group.stored, group.written = queryAddresses(&reads, group.ledger.ID(), slices.Collect(maps.Keys(group.requested))), nil
 	}
 	if err := s.DB.Read(ctx, &reads); err != nil {
-		return nil, err
+		return err
 	}
 	// A fixed order of rows keeps concurrent requests from deadlocking.
 	for _, ledgerID := range slices.Sorted(maps.Keys(groups)) {
 		if err := s.addRegistrationWrites(ctx, &writes, groups[ledgerID]); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	if err := s.DB.Write(ctx, &writes); err != nil {
-		return nil, err
+		return err
 	}
 	for _, group := range groups {
 		maps.Copy(group.stored, group.written)
 	}
-	for index := range registrations {
-		group := groups[registrations[index].Ledger]
-		if err := group.checkCustomer(addresses[index]); err != nil { // A concurrent request has registered it.
-			return nil, err
-		}
-		registrations[index].StartHeight = group.stored[addresses[index]].startHeight
-	}
-	return registrations, nil
+	return nil
 }
 
 // resolveAddress validates registration, and sets its Ledger and Address.
@@ -161,7 +180,9 @@ func (s *Service) resolveAddress(registration *Registration) (address protocol.A
 	return address, nil
 }
 
-func (s *Service) addToGroup(groups map[string]*ledgerRegistrations, registration Registration, address protocol.Address) (err error) {
+func (s *Service) addToGroup(
+	groups map[string]*ledgerRegistrations, registration Registration, address protocol.Address, isDerived bool,
+) (err error) {
 	group := groups[registration.Ledger]
 	if group == nil {
 		group = &ledgerRegistrations{requested: make(map[protocol.Address]addressRecord)}
@@ -172,7 +193,7 @@ func (s *Service) addToGroup(groups map[string]*ledgerRegistrations, registratio
 		(earlier.customerID != registration.CustomerID || earlier.startHeight != registration.StartHeight) {
 		return httpapi.Invalidf("address %s is listed twice, with another customer_id or start_height", registration.Address)
 	}
-	group.requested[address] = addressRecord{customerID: registration.CustomerID, startHeight: registration.StartHeight}
+	group.requested[address] = addressRecord{customerID: registration.CustomerID, startHeight: registration.StartHeight, isDerived: isDerived}
 	return err
 }
 
@@ -205,17 +226,42 @@ func (s *Service) addRegistrationWrites(ctx context.Context, batch *database.Bat
 		return err
 	}
 	slices.SortFunc(changed, protocol.Address.Compare)
+	derivedHeights, err := group.findDerivedHeights(ctx, changed, nextHeight)
+	if err != nil {
+		return err
+	}
 	var items []any
 	lowestHeight := nextHeight
 	for _, address := range changed {
 		requested := group.requested[address]
-		startHeight := cmp.Or(requested.startHeight, nextHeight)
+		startHeight := cmp.Or(requested.startHeight, derivedHeights[address], nextHeight)
 		items, lowestHeight = append(items, address[:], requested.customerID, int64(startHeight)), min(lowestHeight, startHeight)
 	}
 	batch.QueryList(nil, upsertAddresses, items, group.ledger.ID())
 	requestScan(batch, group.ledger.ID(), lowestHeight)
 	group.written = queryAddresses(batch, group.ledger.ID(), changed)
 	return nil
+}
+
+// findDerivedHeights returns a start height before every deposit for those of addresses that are derived and have none. The database
+// may have lost such an address after it was given out. A sweep leaves a remainder, so an address without a balance has had no deposit.
+func (g *ledgerRegistrations) findDerivedHeights(
+	ctx context.Context, addresses []protocol.Address, nextHeight uint64,
+) (map[protocol.Address]uint64, error) {
+	addresses = slices.DeleteFunc(slices.Clone(addresses), func(address protocol.Address) bool {
+		return !g.requested[address].isDerived || g.requested[address].startHeight != 0
+	})
+	heights := make(map[protocol.Address]uint64, len(addresses))
+	if len(addresses) == 0 {
+		return heights, nil
+	}
+	accounts, err := g.ledger.GetManyBalances(ctx, addresses)
+	for index, balances := range accounts {
+		if heights[addresses[index]] = min(nextHeight, balances.Height+1); len(balances.Coins) > 0 {
+			heights[addresses[index]] = 1
+		}
+	}
+	return heights, err
 }
 
 // getNextHeight returns a height that is at most that of the next block. It refuses a startHeight that cannot be reached yet.

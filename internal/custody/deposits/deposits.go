@@ -44,8 +44,6 @@ type Service struct {
 	// Seed is nil if the service derives no addresses.
 	Seed       *Seed
 	HotAddress protocol.Address
-	// ColdAddresses has at most one address per ledger ID.
-	ColdAddresses map[string]protocol.Address
 	// FirstHeights has, by ledger ID, a height below which pending blocks are neither scanned nor reported. They stay in the database.
 	FirstHeights map[string]uint64
 }

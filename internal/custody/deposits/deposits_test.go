@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -154,12 +155,13 @@ func (s *scanTest) requireTotalsNow(expected map[string]uint64) {
 func TestOnDevnet(t *testing.T) {
 	network := devnettest.Start(t, func(options *devnet.Options) { options.SetValidatorCount(1) })
 	for name, test := range map[string]func(*scanTest){
-		"invalid registrations change nothing":      testInvalidRegistrations,
-		"a registration during a scan is not lost":  testRegistrationDuringAScan,
-		"a lost database yields the same event IDs": testLostDatabase,
-		"a promoted replica loses no deposit":       testPromotedReplica,
-		"imported blocks are not credited again":    testImportedBlocks,
-		"an unavailable block delays no later one":  testUnavailableBlocks,
+		"invalid registrations change nothing":         testInvalidRegistrations,
+		"a refused concurrent request changes nothing": testConcurrentRegistrations,
+		"a registration during a scan is not lost":     testRegistrationDuringAScan,
+		"a lost database yields the same event IDs":    testLostDatabase,
+		"a promoted replica loses no deposit":          testPromotedReplica,
+		"imported blocks are not credited again":       testImportedBlocks,
+		"an unavailable block delays no later one":     testUnavailableBlocks,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -179,6 +181,7 @@ func testInvalidRegistrations(s *scanTest) {
 		`{}`:                   "400 .*expected an address",
 		`{"customer_id": "8"}`: "400 .*and a ledger",
 		`{"ledger": "heron", "customer_id": "8"}`:                                     "400 .*heron",
+		`{"ledger": "osprey", "customer_id": "9", "customer_id": "10"}`:               "400 .*twice",
 		`{"ledger": "osprey", "customer_id": 8}`:                                      "400 .*cannot be a JSON number",
 		`{"ledger": "osprey", "customer_id": "\u0000"}`:                               "400 .*control characters",
 		`{"ledger": "osprey", "customer_id": "8", "start_height": -1}`:                "400 .*start_height",
@@ -200,6 +203,24 @@ func testInvalidRegistrations(s *scanTest) {
 	require.EqualValues(s, 1, s.waitForStatus(func(LedgerStatus) bool { return true }).CustomerAddressCount)
 	require.Equal(s, registered, s.deriveAddress("7"))
 	require.Equal(s, registered, s.register(Registration{Ledger: "kestrel", CustomerID: "7", StartHeight: registered.StartHeight + 1}))
+}
+
+// Each request has one address of its own, and one that all of them ask for.
+func testConcurrentRegistrations(s *scanTest) {
+	const roundCount, requestCount = 5, 8
+	for range roundCount {
+		shared := protocol.FormatAddress("kestrel", protocol.GeneratePrivateKey().Address())
+		var requests sync.WaitGroup
+		for index := range requestCount {
+			requests.Go(func() {
+				status, response := s.sendRequest("POST", "/v1/addresses/bulk", fmt.Sprintf(
+					`{"addresses": [{"address": %q, "customer_id": "%d"}, {"ledger": "kestrel", "customer_id": "%[1]s %[2]d"}]}`, shared, index))
+				assert.Contains(s, []int{http.StatusOK, http.StatusConflict}, status, response)
+			})
+		}
+		requests.Wait()
+	}
+	require.EqualValues(s, 2*roundCount, s.waitForStatus(func(LedgerStatus) bool { return true }).CustomerAddressCount)
 }
 
 func testTwoReplicas(s *scanTest) {

@@ -100,8 +100,7 @@ func (s *Scanner) selectEvents(ctx context.Context, identity database.Identity, 
 }
 
 func (s *Scanner) isSweep(deposit *client.Deposit) bool {
-	coldAddress, hasColdAddress := s.service.ColdAddresses[s.ledger.ID()]
-	isToCold := hasColdAddress && deposit.Receiver == coldAddress && deposit.Sender == s.service.HotAddress && deposit.Memo == FormatColdMemo(coldAddress)
+	isToCold := deposit.Sender == s.service.HotAddress && IsColdMemo(deposit.Memo, deposit.Receiver)
 	return deposit.Kind == protocol.OperationSend && (isToCold || s.service.Seed.isSweep(deposit))
 }
 

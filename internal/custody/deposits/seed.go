@@ -27,6 +27,12 @@ func FormatColdMemo(coldAddress protocol.Address) string {
 	return sweepMemoPrefix + " " + hex.EncodeToString(digest[:sweepTagSize])
 }
 
+// IsColdMemo reports whether a send of the hot wallet to receiver with memo is a sweep. It needs no configuration, so it also
+// recognizes the sweeps to an earlier cold address.
+func IsColdMemo(memo string, receiver protocol.Address) bool {
+	return strings.HasPrefix(memo, sweepMemoPrefix) && memo == FormatColdMemo(receiver)
+}
+
 // Seed is the secret from which the key of every derived deposit address follows.
 type Seed struct{ key protocol.PrivateKey }
 

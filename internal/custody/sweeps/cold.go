@@ -29,7 +29,7 @@ func (s *Sweeper) signExcess(ctx context.Context) ([]protocol.SignedTransaction,
 		return nil, err
 	}
 	// A withdrawal that executes between these two reads is subtracted twice, which only leaves more in the hot wallet.
-	unpaid, err := s.SumUnpaid(ctx, s.Ledger.ID())
+	unpaid, feeCount, err := s.SumUnpaid(ctx, s.Ledger.ID())
 	if err != nil {
 		return nil, err
 	}
@@ -42,10 +42,22 @@ func (s *Sweeper) signExcess(ctx context.Context) ([]protocol.SignedTransaction,
 		return nil, err
 	}
 	for denom, maxAmount := range s.MaxHotAmounts {
-		retained, isInRange := maxAmount.Add(unpaid[denom])
-		excess, hasExcess := balances.GetAmount(denom).Sub(retained)
-		request, ok := s.buildRequest(protocol.Coin{Denom: denom, Amount: excess}, prices[denom], s.ColdAddress)
-		if isInRange && hasExcess && ok {
+		if _, isListed := prices[denom]; !isListed {
+			continue
+		}
+		fee, err := s.Ledger.GetPaymentFee(ctx, denom)
+		if err != nil {
+			return nil, err
+		}
+		fees, hasExcess := fee.Mul(feeCount)
+		excess := balances.GetAmount(denom)
+		for _, retained := range []protocol.Amount{maxAmount, unpaid[denom], fees} {
+			if hasExcess {
+				excess, hasExcess = excess.Sub(retained)
+			}
+		}
+		request, ok := s.buildRequest(protocol.Coin{Denom: denom, Amount: excess}, prices[denom], s.ColdAddress, 0)
+		if hasExcess && ok {
 			request.Sequence, request.Memo = &sequence, deposits.FormatColdMemo(s.ColdAddress)
 			transaction, err := s.Ledger.SignSendWith(ctx, s.HotSigner, request)
 			return []protocol.SignedTransaction{transaction}, err

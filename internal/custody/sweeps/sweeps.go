@@ -32,7 +32,9 @@ import (
 const (
 	// defaultMinFeeMultiple keeps the fee of a sweep at or below a hundredth of the balance.
 	defaultMinFeeMultiple = 100
-	tasksPerClaim         = 5000
+	// remainderAmount stays at a swept address, so that its balance shows a database which has lost it that it had deposits.
+	remainderAmount = 1
+	tasksPerClaim   = 5000
 	// A lease lasts this long, plus the blocks for which submitSweeps may wait.
 	baseLease = 5 * time.Second
 	// A sweep is checked after confirmationBlocks, and expires after validityBlocks.
@@ -59,8 +61,8 @@ type Sweeper struct {
 	ColdAddress protocol.Address
 	// MaxHotAmounts has, by denom, what stays in the hot wallet beside the result of SumUnpaid. Other denoms are not moved.
 	MaxHotAmounts map[string]protocol.Amount
-	// SumUnpaid returns, by denom, what the accepted withdrawals still need.
-	SumUnpaid func(ctx context.Context, ledgerID string) (map[string]protocol.Amount, error)
+	// SumUnpaid returns what the accepted withdrawals still need: amounts by denom, and a number of payment fees.
+	SumUnpaid func(ctx context.Context, ledgerID string) (amounts map[string]protocol.Amount, feeCount uint64, _ error)
 }
 
 // GetQueue returns the queue of the deposits that are not swept yet.
@@ -202,9 +204,12 @@ func (s *Sweeper) getPrices(ctx context.Context) (map[string]price, error) {
 	return prices, nil
 }
 
-// buildRequest returns the send that spends all of coin. ok is false if that is not worth its fee.
-func (s *Sweeper) buildRequest(coin protocol.Coin, p price, receiver protocol.Address) (_ client.PaymentRequest, ok bool) {
+// buildRequest returns the send that spends all of coin but remainder. ok is false if that is not worth its fee.
+func (s *Sweeper) buildRequest(coin protocol.Coin, p price, receiver protocol.Address, remainder uint64) (_ client.PaymentRequest, ok bool) {
 	amount, ok := coin.Amount.Sub(p.fee)
+	if ok {
+		amount, ok = amount.Sub(protocol.NewAmount(remainder))
+	}
 	return client.PaymentRequest{
 		Receiver: protocol.FormatAddress(s.Ledger.ID(), receiver), Denom: coin.Denom, Amount: amount, Fee: p.fee,
 		Validity: min(s.getBlocksDuration(validityBlocks), protocol.MaxValidity),
@@ -220,7 +225,7 @@ func (s *Sweeper) signSweeps(
 		if !isListed {
 			return nil, fmt.Errorf("%w: the parameters of ledger %s lack denom %s", client.ErrUnavailable, s.Ledger.ID(), coin.Denom)
 		}
-		if request, ok := s.buildRequest(coin, p, s.HotAddress); ok {
+		if request, ok := s.buildRequest(coin, p, s.HotAddress, remainderAmount); ok {
 			request.Memo = s.Seed.FormatSweepMemo(a.address, s.HotAddress)
 			transaction, err := s.Ledger.SignSend(ctx, a.key, request)
 			if err != nil {

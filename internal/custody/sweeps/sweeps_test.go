@@ -50,10 +50,7 @@ func newSweepTest(t *testing.T, network *devnettest.Network, location string) *s
 
 func (s *sweepTest) openDatabase(location string) {
 	s.sweeper.DB = custodytest.OpenDatabase(s, location, events.Schema, deposits.Schema)
-	s.service = &deposits.Service{
-		DB: s.sweeper.DB, Client: s.Client, Seed: s.sweeper.Seed, HotAddress: s.sweeper.HotAddress,
-		ColdAddresses: map[string]protocol.Address{"kestrel": s.sweeper.ColdAddress},
-	}
+	s.service = &deposits.Service{DB: s.sweeper.DB, Client: s.Client, Seed: s.sweeper.Seed, HotAddress: s.sweeper.HotAddress}
 }
 
 func (s *sweepTest) startReplica() (stop func()) {
@@ -88,16 +85,13 @@ func (s *sweepTest) sumEvents(t require.TestingT, denom string) map[string]uint6
 	return sums
 }
 
-// waitUntilSwept waits until the events explain the hot wallet's balances, only unsweptAmount of uusd is left, and no task remains.
-func (s *sweepTest) waitUntilSwept(deposited map[string]uint64, unsweptAmount uint64) {
+// waitUntilSwept waits until the events explain the hot wallet's balances, only unswept is left, and no task remains.
+func (s *sweepTest) waitUntilSwept(deposited, unswept map[string]uint64) {
 	require.EventuallyWithT(s, func(t *assert.CollectT) {
 		for denom, amount := range deposited {
 			sums := s.sumEvents(t, denom)
 			require.Equal(t, amount, sums[deposits.EventDeposit])
-			if denom == "uusd" {
-				amount -= unsweptAmount
-			}
-			require.Equal(t, amount, sums[deposits.EventSweep]+sums["fee"])
+			require.Equal(t, amount-unswept[denom], sums[deposits.EventSweep]+sums["fee"])
 			require.Equal(t, sums[deposits.EventSweep], s.getBalance(t, s.sweeper.HotAddress, denom))
 		}
 		var taskCount int
@@ -140,25 +134,32 @@ func testDepositSweeps(s *sweepTest) {
 	s.deposit("uusd", dustAmount, registrations[2].Address)
 	s.deposit("ukes", depositAmount, receivers[0])
 	deposited := map[string]uint64{"uusd": (2*customerCount+1)*depositAmount + dustAmount, "ukes": depositAmount}
-	s.waitUntilSwept(deposited, depositAmount+dustAmount)
+	unswept := map[string]uint64{"uusd": depositAmount + dustAmount + customerCount*remainderAmount, "ukes": remainderAmount}
+	s.waitUntilSwept(deposited, unswept)
 	stopFirst()
 	stopSecond()
 
 	s.deposit("uusd", depositAmount, registrations[2].Address)
 	s.openDatabase(filepath.Join(s.TempDir(), "new.db"))
+	// The backend omits the start heights of the derived addresses, whether they were swept or not.
+	for index, registration := range registrations[2:] {
+		registrations[2+index] = deposits.Registration{Ledger: "kestrel", CustomerID: registration.CustomerID}
+	}
 	_, err = s.service.Register(s.Context(), registrations)
 	require.NoError(s, err)
 	s.startReplica()
 	deposited["uusd"] += depositAmount
-	s.waitUntilSwept(deposited, depositAmount)
+	unswept["uusd"] -= dustAmount - remainderAmount
+	s.waitUntilSwept(deposited, unswept)
 }
 
 // Two replicas sign from the same state, and the balance would cover both of their sweeps.
 func testColdSweep(s *sweepTest) {
 	const maxAmount, unpaidAmount, excess = 10 * depositAmount, 2 * depositAmount, depositAmount
 	s.sweeper.MaxHotAmounts = map[string]protocol.Amount{"uusd": protocol.NewAmount(maxAmount)}
-	s.sweeper.SumUnpaid = func(context.Context, string) (map[string]protocol.Amount, error) {
-		return map[string]protocol.Amount{"uusd": protocol.NewAmount(unpaidAmount)}, nil
+	s.sweeper.SumUnpaid = func(context.Context, string) (map[string]protocol.Amount, uint64, error) {
+		const feeCount, paymentFee = 5, 2 * fee
+		return map[string]protocol.Amount{"uusd": protocol.NewAmount(unpaidAmount - feeCount*paymentFee)}, feeCount, nil
 	}
 	hot := protocol.FormatAddress("kestrel", s.sweeper.HotAddress)
 	_, err := s.service.Register(s.Context(), []deposits.Registration{{Address: protocol.FormatAddress("kestrel", s.sweeper.ColdAddress)}})

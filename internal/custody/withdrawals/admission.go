@@ -35,6 +35,8 @@ const (
 type request struct {
 	id      string
 	content Content
+	// deadline ends the wait for a ready session.
+	deadline time.Time
 }
 
 // candidate is a request with what the ledgers and the policy say about it.
@@ -47,8 +49,22 @@ type candidate struct {
 	refusal error
 }
 
+// admitRequest waits for a ready session before it joins a batch, so that its wait does not depend on other requests.
+func (s *Service) admitRequest(ctx context.Context, input request) (*Withdrawal, error) {
+	for input.deadline = time.Now().Add(readyTimeout); ; {
+		if _, err := s.getReadySession(); err == nil {
+			return s.admissions.submitCall(ctx, input)
+		} else if time.Now().After(input.deadline) || poll.Sleep(ctx, readyPollInterval) != nil {
+			return nil, err
+		}
+	}
+}
+
 func (s *Service) admitRequests(ctx context.Context, calls []*call[request, *Withdrawal]) {
-	for deadline := time.Now().Add(readyTimeout); ; {
+	deadline := slices.MinFunc(calls, func(left, right *call[request, *Withdrawal]) int {
+		return left.input.deadline.Compare(right.input.deadline)
+	}).input.deadline
+	for {
 		// A caller that has left has no answer, so its request need not take effect.
 		calls = slices.DeleteFunc(slices.Clone(calls), func(c *call[request, *Withdrawal]) bool { return c.ctx.Err() != nil })
 		current, err := s.getReadySession()
@@ -80,7 +96,7 @@ func (s *Service) buildCandidates(ctx context.Context, calls []*call[request, *W
 		row := rows[index]
 		c := &candidate{call: calls[index], key: BuildKey(row.ID), row: row}
 		candidates[index] = c
-		switch c.use, c.refusal = finding.selectUse(row.Content); {
+		switch c.use, c.refusal = finding.selectUse(row); {
 		case c.refusal != nil:
 		case c.use == nil && row.isEmpty():
 			if cancelLedgerID == "" {
@@ -89,7 +105,7 @@ func (s *Service) buildCandidates(ctx context.Context, calls []*call[request, *W
 			row.Ledger = cancelLedgerID
 		case c.use == nil:
 			c.refusal = s.checkNewContent(ctx, row.Content)
-		case row.isEmpty() || c.use.isEmpty() || c.use.isPaymentOf(row.Content):
+		case row.isEmpty() || c.use.isEmpty() || c.use.isPaymentOf(row):
 			row.Content, row.Progress, row.IsCancelRequested = c.use.Content, c.use.Progress, false
 		default:
 			c.refusal = newConflictError(row.ID, c.use.Content)
@@ -100,17 +116,6 @@ func (s *Service) buildCandidates(ctx context.Context, calls []*call[request, *W
 
 func newConflictError(id string, known Content) error {
 	return httpapi.Errorf(http.StatusConflict, httpapi.CodeConflict, "id %s already pays %s", protocol.QuoteText(id), known.describePayment())
-}
-
-// selectCancelLedger returns a paying ledger on which the hot wallet has funds for a fee, if there is one. A cancellation on one ledger
-// suffices, because admission consults both.
-func (s *Service) selectCancelLedger(ctx context.Context) string {
-	for _, ledgerID := range s.policy.ledgerIDs {
-		if balances, err := s.payers[ledgerID].ledger.GetBalances(ctx, s.hotAddress); err == nil && len(balances.Coins) > 0 {
-			return ledgerID
-		}
-	}
-	return s.policy.ledgerIDs[0]
 }
 
 func (s *Service) checkNewContent(ctx context.Context, content Content) error {
@@ -145,8 +150,8 @@ func (s *Service) tryCandidates(ctx context.Context, current *session, candidate
 		keys[index] = c.key
 	}
 	var read database.Batch
-	// The baselines are loaded first, so that they are no newer than the totals.
-	baselines := current.baselines.Load()
+	// The baseline is loaded first, so that it is no newer than the totals.
+	known := current.baseline.Load()
 	totals := s.readAcceptedTotals(&read)
 	stored, err := s.loadRows(ctx, &read, keys)
 	if err != nil {
@@ -158,7 +163,7 @@ func (s *Service) tryCandidates(ctx context.Context, current *session, candidate
 			continue
 		}
 		if c.err = c.refusal; c.err == nil && c.use == nil {
-			c.err = totals.reserveAmount(*baselines, c.row.Content)
+			c.err = totals.reserveAmount(known, c.row.Content)
 		}
 		if c.err == nil {
 			c.output, stored[c.key], inserted = c.row, c.row, append(inserted, c)
@@ -177,7 +182,7 @@ func (s *Service) tryCandidates(ctx context.Context, current *session, candidate
 		for _, row := range rows {
 			row.owner = new(s.replicaID)
 		}
-		totals.writeAdditions(batch, *baselines)
+		totals.writeAdditions(batch, known)
 		batch.QueryList(nil, insertRows, listValues(rows))
 	}, func() {
 		for _, c := range inserted {

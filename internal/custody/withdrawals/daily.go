@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/custody/database"
+	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -28,8 +30,12 @@ import (
 // bound of the sum at any later time. Admissions of all replicas raise that counter, by a statement that fails if the bound would
 // exceed the limit. They therefore conflict only near the limit.
 //
-// An old copy of the database can bring back pending rows that break the invariant. A baseline therefore also lists the pending rows
-// that do not fit after the older ones, and a replica signs no adopted row that is on that list.
+// Another program's payments, or an old copy of the database, can break the invariant. A baseline therefore also lists the first
+// pending row that does not fit and all newer ones, and a replica submits no payment of a row that is on that list. A newer row never
+// overtakes an older one, because it could still be in a pool when midnight or a cancellation makes room for that one.
+//
+// Payments are submitted only during a term of the database (lease.go), with a baseline that has read the blocks up to its start.
+// The counter has that height too, and refuses an admission by an older baseline.
 //
 // SQL has no 256-bit arithmetic in both databases. A counter therefore counts in units of 2^shift, rounded up, where shift is the
 // lowest that gives the limit at most counterLimitBits bits. The next baseline removes the rounding error.
@@ -37,8 +43,6 @@ import (
 const (
 	baselineInterval    = 5 * time.Second
 	maxCheapLookupCount = 1000
-	// daySlotMargin covers blocks that are finalized in a later slot than that of their proposal.
-	daySlotMargin = 4
 	// counterLimitBits lets a counter grow by the whole limit each day for 89 years.
 	counterLimitBits = 48
 )
@@ -64,6 +68,24 @@ func computeShift(limit *protocol.Amount) uint {
 	return uint(max(0, convertAmount(*limit).BitLen()-counterLimitBits))
 }
 
+// baseline is the result of computeBaseline.
+type baseline struct {
+	// offsets has, for each token with a daily limit, the sum of the invariant minus the counter.
+	offsets amounts[token]
+	// excessKeys has the pending rows that must wait.
+	excessKeys map[string]bool
+	// heights has the last block that was read, and termNumbers the started term that the database held before, by ledger ID.
+	heights, termNumbers map[string]uint64
+}
+
+// getTermNumber accepts a nil b.
+func (b *baseline) getTermNumber(ledgerID string) uint64 {
+	if b == nil {
+		return 0
+	}
+	return b.termNumbers[ledgerID]
+}
+
 // acceptedTotals is a read of the counters in base units, and the additions to them.
 type acceptedTotals struct {
 	policy        *policy
@@ -87,8 +109,8 @@ func (s *Service) readAcceptedTotals(batch *database.Batch) acceptedTotals {
 	return totals
 }
 
-// writeAdditions adds statements that violate a constraint if a limit would be exceeded. With nil baselines they ignore the limits.
-func (t acceptedTotals) writeAdditions(batch *database.Batch, baselines amounts[token]) {
+// writeAdditions adds statements that violate a constraint if a limit would be exceeded. With a nil baseline they ignore the limits.
+func (t acceptedTotals) writeAdditions(batch *database.Batch, known *baseline) {
 	for _, key := range slices.SortedFunc(maps.Keys(t.added), func(left, right token) int {
 		return cmp.Or(cmp.Compare(left.ledger, right.ledger), cmp.Compare(left.denom, right.denom))
 	}) {
@@ -99,24 +121,26 @@ func (t acceptedTotals) writeAdditions(batch *database.Batch, baselines amounts[
 		if addition.BitLen() > counterLimitBits {   // Only an imported withdrawal can exceed the limit.
 			addition.SetInt64(1 << counterLimitBits)
 		}
-		maxPrevious := big.NewInt(math.MaxInt64)
-		if baselines != nil {
-			maxPrevious.Sub(convertAmount(*limit), baselines.getTotal(key)).Sub(maxPrevious, t.added[key]).Rsh(maxPrevious, shift)
+		maxPrevious, height := big.NewInt(math.MaxInt64), int64(math.MaxInt64)
+		if known != nil {
+			height = int64(known.heights[key.ledger])
+			maxPrevious.Sub(convertAmount(*limit), known.offsets.getTotal(key)).Sub(maxPrevious, t.added[key]).Rsh(maxPrevious, shift)
 		}
-		batch.Exec(`INSERT INTO accepted_totals VALUES ($1, $2, $3, $4) ON CONFLICT (ledger, denom, shift)
-			DO UPDATE SET total = CASE WHEN accepted_totals.total <= $5 THEN accepted_totals.total + excluded.total END`,
-			key.ledger, key.denom, int64(shift), addition.Int64(), maxPrevious.Int64())
+		batch.Exec(`INSERT INTO accepted_totals VALUES ($1, $2, $3, $4, 0) ON CONFLICT (ledger, denom, shift)
+			DO UPDATE SET total = CASE WHEN accepted_totals.total <= $5 AND accepted_totals.min_height <= $6
+				THEN accepted_totals.total + excluded.total END`,
+			key.ledger, key.denom, int64(shift), addition.Int64(), maxPrevious.Int64(), height)
 	}
 }
 
-// reserveAmount adds content to t, unless that exceeds its daily limit. baselines has the sum minus the counter.
-func (t acceptedTotals) reserveAmount(baselines amounts[token], content Content) error {
+// reserveAmount adds content to t, unless that exceeds its daily limit.
+func (t acceptedTotals) reserveAmount(known *baseline, content Content) error {
 	limit, key := t.policy.getDailyLimit(content), content.getToken()
 	if limit == nil {
 		return nil
 	}
 	remainder := convertAmount(*limit)
-	for _, used := range []amounts[token]{baselines, t.stored, t.added} {
+	for _, used := range []amounts[token]{known.offsets, t.stored, t.added} {
 		remainder.Sub(remainder, used.getTotal(key))
 	}
 	amount := convertAmount(content.Amount)
@@ -131,35 +155,77 @@ func (t acceptedTotals) reserveAmount(baselines amounts[token], content Content)
 	return nil
 }
 
-// computeBaselines returns, for each token with a daily limit, the sum of the invariant minus the counter. It adds the keys of
-// the pending rows that do not fit to excessKeys.
-func (s *Service) computeBaselines(ctx context.Context, identity database.Identity, excessKeys map[string]bool) (amounts[token], error) {
-	baselines := make(amounts[token])
+// updateBaseline makes a settled session ready. After a failure it keeps the previous baseline, which still bounds admissions.
+func (n *session) updateBaseline() error {
+	s := n.service
+	if err := poll.WaitUntil(n.ctx, readyPollInterval, n.isSettled.Load); err != nil {
+		return err
+	}
+	for {
+		delay := baselineInterval
+		if computed, err := n.computeBaseline(); err == nil {
+			if n.baseline.Swap(computed) == nil {
+				s.Logger.Info("accepting withdrawals")
+			}
+			n.isBaselineCurrent.Store(true)
+		} else if n.ctx.Err() == nil {
+			s.Logger.Warn("retrying the daily totals", "error", err)
+			n.setFailure(err)
+			n.isBaselineCurrent.Store(false)
+			delay = time.Second
+		}
+		select {
+		case <-time.After(delay):
+		case <-n.baselineSignal:
+		case <-n.ctx.Done():
+			return n.ctx.Err()
+		}
+	}
+}
+
+func (n *session) computeBaseline() (*baseline, error) {
+	s := n.service
+	computed := &baseline{
+		offsets: make(amounts[token]), excessKeys: make(map[string]bool), heights: make(map[string]uint64), termNumbers: make(map[string]uint64),
+	}
 	for _, ledger := range s.policy.dailyLedgers {
-		used, counters, err := s.computeUsedAmounts(ctx, identity, ledger, excessKeys)
+		used, counters, err := n.computeUsedAmounts(ledger, computed)
 		if err != nil {
 			return nil, fmt.Errorf("compute today's total of ledger %s: %w", ledger.ID(), err)
 		}
-		for key, limit := range s.policy.limits {
-			if key.ledger == ledger.ID() && limit.PerDay != nil {
-				baselines[key] = new(big.Int).Sub(used.getTotal(key.denom), counters.getTotal(key))
-				s.metrics.setDailyAmounts(key, used.getTotal(key.denom), *limit.PerDay)
-			}
+		for _, key := range s.policy.listDailyTokens(ledger.ID()) {
+			computed.offsets[key] = new(big.Int).Sub(used.getTotal(key.denom), counters.getTotal(key))
+			s.metrics.setDailyAmounts(key, used.getTotal(key.denom), *s.policy.limits[key].PerDay)
 		}
 	}
-	return baselines, nil
+	return computed, nil
 }
 
-// computeUsedAmounts returns the sum of the invariant by denom, and the counters of the same snapshot.
-func (s *Service) computeUsedAmounts(
-	ctx context.Context, identity database.Identity, ledger *client.Ledger, excessKeys map[string]bool,
-) (used amounts[string], counters amounts[token], _ error) {
+// requireHeight adds the statements after which the counters of a ledger refuse a baseline that has not read the block at height.
+func (p *policy) requireHeight(batch *database.Batch, ledgerID string, height uint64) {
+	for _, key := range p.listDailyTokens(ledgerID) {
+		batch.Exec(`INSERT INTO accepted_totals VALUES ($1, $2, $3, 0, $4) ON CONFLICT (ledger, denom, shift)
+			DO UPDATE SET min_height = $4 WHERE accepted_totals.min_height < $4`,
+			key.ledger, key.denom, int64(computeShift(p.limits[key].PerDay)), int64(height))
+	}
+}
+
+// computeUsedAmounts returns the sum of the invariant by denom, and the counters of the same snapshot. It fills the other fields of computed.
+func (n *session) computeUsedAmounts(ledger *client.Ledger, computed *baseline) (used amounts[string], counters amounts[token], _ error) {
+	s, ctx := n.service, n.ctx
 	// The tip precedes the snapshot, so its blocks have no withdrawal that the counters gain later.
 	tip, err := ledger.GetTip(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
-	batch := database.Batch{Identity: identity}
+	if held := s.payers[ledger.ID()].getHeldTerm(n); held != nil && tip.Height() >= held.startHeight {
+		if computed.termNumbers[ledger.ID()] = held.number; n.baseline.Load().getTermNumber(ledger.ID()) != held.number {
+			if err := n.write(func(batch *database.Batch) { s.policy.requireHeight(batch, ledger.ID(), held.startHeight) }, nil); err != nil {
+				return nil, nil, err
+			}
+		}
+	}
+	batch := database.Batch{Identity: n.identity}
 	var pending []*Withdrawal
 	var savedHeight uint64
 	checkpoint := "{}"
@@ -180,6 +246,7 @@ func (s *Service) computeUsedAmounts(
 	if err := s.advanceSpending(ctx, ledger, &spending, tip.Height(), tip.CommitTime()); err != nil {
 		return nil, nil, err
 	}
+	computed.heights[ledger.ID()] = spending.Height
 	payable := maps.Clone(spending.Totals)
 	slices.SortFunc(pending, func(left, right *Withdrawal) int {
 		return cmp.Or(left.acceptTime.Compare(right.acceptTime), cmp.Compare(left.ID, right.ID))
@@ -200,111 +267,84 @@ func (s *Service) computeUsedAmounts(
 	}
 	// An ID that stays undetermined counts as pending, so the error is not needed.
 	statuses, _ := ledger.FindPayments(ctx, s.hotAddress, ids)
+	var unpaid []*Withdrawal
 	for index, status := range statuses {
-		row, amount := pending[index], convertAmount(pending[index].Amount)
-		switch total := new(big.Int).Add(amount, payable.getTotal(row.Denom)); {
-		case status != nil && status.Included.Height != 0 && status.Included.Height <= spending.Height:
-			spending.Totals.addAmount(row.Denom, amount.Neg(amount))
-		case total.Cmp(convertAmount(*s.policy.getDailyLimit(row.Content))) > 0:
-			excessKeys[BuildKey(row.ID)] = true
-		default:
-			payable[row.Denom] = total
+		if row := pending[index]; status != nil && status.Included.Height != 0 && status.Included.Height <= spending.Height {
+			spending.Totals.addAmount(row.Denom, new(big.Int).Neg(convertAmount(row.Amount)))
+		} else {
+			unpaid = append(unpaid, row)
 		}
 	}
+	s.policy.selectExcessRows(unpaid, payable, computed.excessKeys)
 	return spending.Totals, totals.stored, ctx.Err()
 }
 
-// checkAdoptedAmount fails while the daily limit may not cover an item that this replica has not admitted itself.
-func (s *Service) checkAdoptedAmount(i *item) error {
-	limit := s.policy.getDailyLimit(i.accepted.Content)
-	if limit == nil {
+// selectExcessRows adds rows, which have daily limits and are sorted by age, to totals. It adds the keys of those that must wait to excessKeys.
+func (p *policy) selectExcessRows(rows []*Withdrawal, totals amounts[string], excessKeys map[string]bool) {
+	for _, row := range rows {
+		amount, limit := convertAmount(row.Amount), convertAmount(*p.getDailyLimit(row.Content))
+		if amount.Cmp(limit) <= 0 { // A larger one fits on no day, and so holds up no other.
+			totals.addAmount(row.Denom, amount)
+			amount = totals[row.Denom]
+		}
+		if amount.Cmp(limit) > 0 {
+			excessKeys[BuildKey(row.ID)] = true
+		}
+	}
+}
+
+// checkDailyLimit fails while the payment of t must not be submitted. It makes no request.
+func (p *payer) checkDailyLimit(t *task) error {
+	if t.isCancel || p.policy.getDailyLimit(t.accepted.Content) == nil {
 		return nil
 	}
-	current, err := s.getReadySession()
-	if err == nil && (*current.excessKeys.Load())[i.key] {
-		err = fmt.Errorf("daily_limit_exceeded: today's payments and older withdrawals leave too little of the limit of %s per day", limit)
+	current, err := p.getReadySession()
+	if err != nil {
+		return err
 	}
-	return err
-}
-
-// dailySpending is what the hot wallet has paid in the blocks of Day up to Height. Any replica's value is correct, however old.
-type dailySpending struct {
-	Day    time.Time       `json:"day"`
-	Height uint64          `json:"height"`
-	Totals amounts[string] `json:"totals"`
-}
-
-// advanceSpending reads the blocks up to tipHeight, and stores spending so that a later call continues there.
-func (s *Service) advanceSpending(ctx context.Context, ledger *client.Ledger, spending *dailySpending, tipHeight uint64, tipTime time.Time) error {
-	if day := tipTime.UTC().Truncate(24 * time.Hour); day.After(spending.Day) {
-		// A slot has at most one block.
-		blockCount := ledger.Schedule().CountBlocks(tipTime.Sub(day)) + daySlotMargin
-		*spending = dailySpending{Day: day, Height: tipHeight - min(tipHeight, blockCount), Totals: make(amounts[string])}
-	}
-	storeTime := time.Now()
-	for block, err := range ledger.ReadEvents(ctx, spending.Height+1, tipHeight, protocol.EventBatchSent, protocol.EventSendsExecuted) {
-		if err != nil {
-			return err
-		}
-		if spending.Height = block.Height(); !block.Header.CommitTime().Before(spending.Day) {
-			if err := s.addPayments(ledger, block, spending.Totals); err != nil {
-				return err
-			}
-		}
-		if spending.Height == tipHeight || time.Since(storeTime) > baselineInterval {
-			encoded, err := json.Marshal(spending)
-			if err != nil {
-				return err
-			}
-			const query = `INSERT INTO daily_spending VALUES ($1, $2) ON CONFLICT (ledger) DO UPDATE SET checkpoint = excluded.checkpoint`
-			if err := s.DB.Exec(ctx, query, ledger.ID(), string(encoded)); err != nil {
-				return err
-			}
-			storeTime = time.Now()
-		}
+	known, held := current.baseline.Load(), p.getHeldTerm(current)
+	switch {
+	case known.excessKeys[t.key]:
+		return errDailyLimit
+	case held == nil || held.number != known.getTermNumber(p.ledger.ID()):
+		p.lease.isNeeded.Store(true)
+		return p.describeLeaseWait()
+	case !current.isBaselineCurrent.Load():
+		return *current.failure.Load()
 	}
 	return nil
 }
 
-// addPayments adds what block pays from the hot wallet to totals, whichever program signed it.
-func (s *Service) addPayments(ledger *client.Ledger, block *client.Block, totals amounts[string]) error {
-	addPayment := func(sender protocol.Address, receiverLedger *client.Ledger, payment *protocol.Payment) {
-		if sender == s.hotAddress && !s.isCold[account{receiverLedger.ID(), payment.Receiver}] {
-			totals.addAmount(payment.Denom, convertAmount(payment.Amount))
-		}
-	}
-	for _, event := range block.Events {
-		switch event := event.(type) {
-		case *protocol.SendsExecuted:
-			for index := range event.Sends {
-				addPayment(event.Sends[index].Sender, ledger, &event.Sends[index].Payment)
-			}
-		case *protocol.BatchSent:
-			err := event.Batch.ScanPackets(event.Packets, func(_ int, packet protocol.Packet, _ []byte) {
-				addPayment(packet.Sender, ledger.Counterparty(), &packet.Payment)
-			})
+// checkSignedPayments fails unless the daily limits permit the submission of all transactions, which are those of tasks. It sets the
+// limitFailure of each task that must wait.
+func (p *payer) checkSignedPayments(ctx context.Context, tasks []*task, transactions []protocol.SignedTransaction) (failure error) {
+	var validUntilHeight uint64
+	for index, t := range tasks {
+		if !t.isCancel && p.policy.getDailyLimit(t.accepted.Content) != nil {
+			transaction, err := protocol.DecodeTransaction(transactions[index])
 			if err != nil {
 				return err
 			}
+			validUntilHeight = max(validUntilHeight, transaction.ValidUntilHeight)
 		}
 	}
-	return nil
-}
-
-// account is an address of one ledger.
-type account struct {
-	ledger  string
-	address protocol.Address
-}
-
-func parseAccounts(texts []string) (map[account]bool, error) {
-	accounts := make(map[account]bool)
-	for _, text := range texts {
-		ledgerID, address, err := protocol.ParseAnyAddress("cold_address", text)
-		if err != nil {
-			return nil, err
-		}
-		accounts[account{ledgerID, address}] = true
+	if validUntilHeight == 0 {
+		return nil
 	}
-	return accounts, nil
+	latest := p.lease.latest.Load()
+	if latest == nil || !latest.covers(validUntilHeight) {
+		if latest, failure = p.refreshTerm(ctx); failure != nil {
+			return failure
+		}
+	}
+	for _, t := range tasks {
+		t.limitFailure = p.checkDailyLimit(t)
+		failure = cmp.Or(failure, t.limitFailure)
+	}
+	if failure == nil && (!latest.covers(validUntilHeight) || latest.number != p.lease.latest.Load().number) {
+		return fmt.Errorf("term %d is known only up to height %d, and a payment is valid until height %d", latest.number, latest.unusedHeight, validUntilHeight)
+	}
+	return failure
 }
+
+var errDailyLimit = errors.New("daily_limit_exceeded: today's payments and older withdrawals leave too little of the limit per day")

@@ -135,7 +135,7 @@ func (e *earlierSearch) addUses(ctx context.Context, withdrawals []*Withdrawal, 
 			findings[index].err = cmp.Or(findings[index].err, convertLookupError(ledger, result.Err))
 		}
 		record := migrate.SelectRecord(result.Records, func(other migrate.Withdrawal) bool {
-			return w.convertToPayout(w.ID).HasSamePayment(payout.Withdrawal(other))
+			return Content{Ledger: w.Ledger, Receiver: other.Receiver, Denom: other.Denom, Amount: other.Amount, Memo: other.Memo}.satisfies(w.ID, w.Content)
 		})
 		// A refund is final only if no replacement can have been missed.
 		if record == nil || (record.State == migrate.StateRefunded && result.Err != nil) {

@@ -27,7 +27,7 @@ type use struct {
 func newUse(ledger *client.Ledger, status *client.Status) *use {
 	u := &use{
 		Content:  Content{Ledger: ledger.ID()},
-		Progress: Progress{State: StateCancelled, TransactionID: status.ID, SavedHeight: status.Included.Height, Fee: status.Fee},
+		Progress: Progress{State: StateCancelled, TransactionID: status.ID, SavedHeight: status.Included.Height, Fee: status.Fee, savedLedgerID: ledger.ID()},
 		status:   status,
 	}
 	if status.State == client.StateCancelled {
@@ -42,9 +42,9 @@ func newUse(ledger *client.Ledger, status *client.Status) *use {
 	return u
 }
 
-// isPaymentOf reports whether u pays content. The service uses no channel but the default one.
-func (u *use) isPaymentOf(content Content) bool {
-	return !u.isEmpty() && u.isSame(content) && (u.status == nil || u.status.ChannelID == 0)
+// isPaymentOf reports whether u pays w. The service uses no channel but the default one.
+func (u *use) isPaymentOf(w *Withdrawal) bool {
+	return !u.isEmpty() && u.satisfies(w.ID, w.Content) && (u.status == nil || u.status.ChannelID == 0)
 }
 
 // finding is what the ledgers show about one withdrawal ID.
@@ -57,11 +57,11 @@ type finding struct {
 
 // selectUse returns the payment of content, or else any payment, or else a cancellation. It returns nil without an error only
 // if no transaction has used the ID.
-func (f *finding) selectUse(content Content) (*use, error) {
-	if index := slices.IndexFunc(f.uses, func(u *use) bool { return u.isPaymentOf(content) }); index >= 0 {
+func (f *finding) selectUse(w *Withdrawal) (*use, error) {
+	if index := slices.IndexFunc(f.uses, func(u *use) bool { return u.isPaymentOf(w) }); index >= 0 {
 		return f.uses[index], nil
 	}
-	if index := slices.IndexFunc(f.uses, func(u *use) bool { return !u.isEmpty() }); index >= 0 && (f.err == nil || content.isEmpty()) {
+	if index := slices.IndexFunc(f.uses, func(u *use) bool { return !u.isEmpty() }); index >= 0 && (f.err == nil || w.isEmpty()) {
 		return f.uses[index], nil
 	}
 	if f.err != nil || len(f.uses) == 0 {
@@ -156,7 +156,7 @@ func (s *Service) lookUpUnknownIDs(ctx context.Context, calls []*call[string, *W
 	}
 	for index, finding := range s.finder.findUses(ctx, withdrawals) {
 		c := calls[index]
-		switch u, err := finding.selectUse(Content{}); {
+		switch u, err := finding.selectUse(withdrawals[index]); {
 		case err != nil:
 			c.err = err
 		case u == nil:

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/big"
 	"slices"
 	"sync"
 	"time"
@@ -27,6 +26,7 @@ const (
 	heldPollInterval = 100 * time.Millisecond
 	minHoldDelay     = time.Second
 	maxHoldDelay     = 16 * time.Second
+	stallInterval    = 3 * time.Second
 	// blockTimeout ends a wait for a block, so that a query that has failed is repeated on a halted ledger too.
 	blockTimeout = 5 * time.Second
 )
@@ -42,66 +42,28 @@ type task struct {
 	holdDelay time.Duration
 	// mayBePooled means that another replica may have submitted a transaction that the next block executes.
 	mayBePooled bool
-	// needsLimitCheck is set for an adopted payment, which this replica has not admitted.
-	needsLimitCheck bool
+	// limitFailure is why the daily limit holds the task. Such a task is also due once that has ended.
+	limitFailure error
 
 	payment client.TrackedPayment
-	// cost is reserved in costDenom while the task is submitted.
-	cost      *big.Int
-	costDenom string
+	// denom is that of the latest payment, which for a cancellation is the denom of its fee.
+	denom string
 	// status is that of the transfer that used the ID.
 	status *client.Status
-}
-
-// queue passes tasks to one loop.
-type queue struct {
-	mutex  sync.Mutex
-	tasks  []*task
-	signal chan struct{}
-}
-
-func newQueue() *queue { return &queue{signal: make(chan struct{}, 1)} }
-
-func (q *queue) pushTasks(tasks ...*task) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if q.tasks = append(q.tasks, tasks...); len(tasks) > 0 {
-		notify(q.signal)
-	}
-}
-
-// takeTasks appends the queued tasks to kept. It waits for one if kept is empty.
-func (q *queue) takeTasks(ctx context.Context, kept []*task) ([]*task, error) {
-	for ctx.Err() == nil {
-		q.mutex.Lock()
-		kept, q.tasks = append(kept, q.tasks...), nil
-		select {
-		case <-q.signal:
-		default:
-		}
-		if q.mutex.Unlock(); len(kept) > 0 {
-			return kept, nil
-		}
-		select {
-		case <-q.signal:
-		case <-ctx.Done():
-		}
-	}
-	return nil, ctx.Err()
 }
 
 type payer struct {
 	*Service
 	ledger                           *client.Ledger
 	held, unsigned, submitted, saved *queue
-	// reservedMutex guards reserved, the total cost of the submitted tasks by denom.
-	reservedMutex sync.Mutex
-	reserved      amounts[string]
+	reservations                     reservations
+	lease                            lease
 }
 
 func newPayer(s *Service, ledger *client.Ledger) *payer {
 	return &payer{
-		Service: s, ledger: ledger, held: newQueue(), unsigned: newQueue(), submitted: newQueue(), saved: newQueue(), reserved: make(amounts[string]),
+		Service: s, ledger: ledger, held: newQueue(), unsigned: newQueue(), submitted: newQueue(), saved: newQueue(),
+		reservations: reservations{byItem: make(map[*item]reservation), totals: make(amounts[string])},
 	}
 }
 
@@ -110,13 +72,13 @@ func (p *payer) startItem(i *item, u *use) {
 	if t := (&task{item: i, isCancel: i.isCancelRequested.Load()}); u != nil {
 		p.applyUse(t, u)
 	} else {
-		p.unsigned.pushTasks(t)
+		p.releaseTask(t)
 	}
 }
 
 func (p *payer) adoptItem(i *item) {
 	isCancel := i.isCancelRequested.Load()
-	p.held.pushTasks(&task{item: i, isCancel: isCancel, mayBePooled: !isCancel, needsLimitCheck: !isCancel})
+	p.held.pushTasks(&task{item: i, isCancel: isCancel, mayBePooled: !isCancel})
 }
 
 // cancelItem replaces the payment's task by that of a cancellation, once.
@@ -134,7 +96,7 @@ func (p *payer) isObsolete(t *task) bool {
 // applyUse records the transaction that used the ID of t, and follows it if it is a transfer without an outcome.
 func (p *payer) applyUse(t *task, u *use) {
 	progress := u.Progress
-	if accepted := t.accepted.Content; !u.isEmpty() && !accepted.isEmpty() && !u.isPaymentOf(accepted) {
+	if accepted := &t.accepted; !u.isEmpty() && !accepted.isEmpty() && !u.isPaymentOf(accepted) {
 		progress.State = StateConflict
 		p.Logger.Error("another payment has used the ID of a withdrawal", "id", t.accepted.ID, "payment", u.describePayment())
 	}
@@ -172,6 +134,7 @@ func (p *payer) setWaitingReason(t *task, reason error) {
 
 func (p *payer) checkHeld(ctx context.Context) (err error) {
 	var tasks []*task
+	var known *baseline
 	for {
 		if tasks, err = p.held.takeTasks(ctx, tasks); err != nil {
 			return err
@@ -183,9 +146,12 @@ func (p *payer) checkHeld(ctx context.Context) (err error) {
 			}
 		}
 		var due []*task
-		now := time.Now()
+		now, previous := time.Now(), known
+		if current, err := p.getSession(); err == nil {
+			known = current.baseline.Load()
+		}
 		tasks = slices.DeleteFunc(tasks, func(t *task) bool {
-			isDue := !now.Before(t.dueTime) && tipHeight >= t.dueHeight
+			isDue := (!now.Before(t.dueTime) || (t.limitFailure != nil && known != previous && p.checkDailyLimit(t) == nil)) && tipHeight >= t.dueHeight
 			if isDue && !t.isRemoved.Load() {
 				due = append(due, t)
 			}
@@ -207,15 +173,16 @@ func (p *payer) checkTasks(ctx context.Context, tasks []*task, tipHeight uint64)
 	for index, t := range tasks {
 		rows[index] = &t.accepted
 	}
+	cancelLedgerID := ""
 	for index, finding := range p.finder.findUses(ctx, rows) {
 		t := tasks[index]
-		t.dueHeight = 0
+		t.dueHeight, t.limitFailure = 0, nil
 		// Only a cancellation of the item's own payment ID on this ledger excludes a transaction that is already signed.
 		isOwnUse := func(u *use) bool {
 			return u.Ledger == p.ledger.ID() && u.status != nil && u.status.PaymentID == protocol.DerivePaymentID(t.key)
 		}
 		ownIndex := slices.IndexFunc(finding.uses, isOwnUse)
-		switch u, err := finding.selectUse(t.accepted.Content); {
+		switch u, err := finding.selectUse(&t.accepted); {
 		case u != nil && !u.isEmpty():
 			p.applyUse(t, u)
 		case err != nil:
@@ -224,6 +191,11 @@ func (p *payer) checkTasks(ctx context.Context, tasks []*task, tipHeight uint64)
 			p.applyUse(t, finding.uses[ownIndex])
 		case u != nil && !t.isCancel:
 			p.cancelItem(t.item)
+		case t.accepted.isEmpty():
+			if cancelLedgerID == "" {
+				cancelLedgerID = p.selectCancelLedger(ctx)
+			}
+			p.payers[cancelLedgerID].releaseTask(t)
 		case t.mayBePooled:
 			// Endpoints throttle a sender that replaces many pooled transactions.
 			t.mayBePooled, t.dueHeight = false, tipHeight+1
@@ -234,13 +206,14 @@ func (p *payer) checkTasks(ctx context.Context, tasks []*task, tipHeight uint64)
 	}
 }
 
-// releaseTask passes on a held task whose ID is unused.
+// releaseTask passes on a task whose ID is unused.
 func (p *payer) releaseTask(t *task) {
-	if t.needsLimitCheck && !p.isObsolete(t) {
-		if err := p.checkAdoptedAmount(t.item); err != nil {
-			p.holdTask(t, err)
-			return
-		}
+	if p.isObsolete(t) {
+		return
+	}
+	if t.limitFailure = p.checkDailyLimit(t); t.limitFailure != nil {
+		p.holdTask(t, t.limitFailure)
+		return
 	}
 	p.unsigned.pushTasks(t)
 }
@@ -258,8 +231,10 @@ func (p *payer) submitTasks(ctx context.Context) error {
 			p.setWaitingReason(t, failure)
 		}
 		loop, payments := p.newLoop(tasks)
+		stopReports := p.reportStalls(ctx, tasks)
 		// followInclusions repeats what fails here.
-		if failure = loop.SubmitTracked(ctx, payments); failure != nil && ctx.Err() == nil {
+		failure = loop.SubmitTracked(ctx, payments)
+		if stopReports(); failure != nil && ctx.Err() == nil {
 			p.Logger.Warn("retrying the submission of withdrawals", "ledger", p.ledger.ID(), "error", failure)
 		}
 		for _, t := range tasks {
@@ -269,67 +244,29 @@ func (p *payer) submitTasks(ctx context.Context) error {
 	}
 }
 
-// reserveFunds returns the tasks that the balance covers, each with a new payment, and holds the others. Endpoints throttle a
-// sender of many rejected transactions, so those are not signed.
-func (p *payer) reserveFunds(ctx context.Context, tasks []*task) (funded []*task) {
-	if len(tasks) == 0 {
-		return nil
-	}
-	balances, balancesErr := p.ledger.GetBalances(ctx, p.hotAddress)
-	for _, t := range tasks {
-		err := balancesErr
-		if err == nil {
-			err = p.reserveCost(ctx, t, balances)
-		}
-		if err != nil {
-			p.holdTask(t, err)
-			continue
-		}
-		t.payment, funded = p.newPayment(t), append(funded, t)
-	}
-	return funded
-}
+var errStalled = errors.New("the signer or the ledger is slow to answer")
 
-// reserveCost sets the cost of t. A cancellation pays its fee in the first denom that covers it.
-func (p *payer) reserveCost(ctx context.Context, t *task, balances client.Balances) error {
-	denoms, amount := []string{t.accepted.Denom}, convertAmount(t.accepted.Amount)
-	if t.isCancel {
-		amount = new(big.Int)
-		for _, coin := range balances.Coins {
-			denoms = append(denoms, coin.Denom)
+// reportStalls gives tasks, and those that are queued behind them, a waiting reason after each stallInterval, until stop returns.
+func (p *payer) reportStalls(ctx context.Context, tasks []*task) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var group sync.WaitGroup
+	group.Go(func() {
+		for poll.Sleep(ctx, stallInterval) == nil {
+			for _, t := range slices.Concat(tasks, p.unsigned.listTasks()) {
+				p.setWaitingReason(t, errStalled)
+			}
 		}
+	})
+	return func() {
+		cancel()
+		group.Wait()
 	}
-	for _, denom := range denoms {
-		if denom == "" {
-			continue
-		}
-		fee, err := p.ledger.GetPaymentFee(ctx, denom)
-		if err != nil {
-			return err
-		}
-		t.cost, t.costDenom = new(big.Int).Add(amount, convertAmount(fee)), denom
-		if p.addReserved(denom, t.cost).Cmp(convertAmount(balances.GetAmount(denom))) <= 0 {
-			return nil
-		}
-		p.releaseCost(t)
-	}
-	return fmt.Errorf("%s: the hot wallet has too little on ledger %s for the amount and its fee", protocol.CodeInsufficientFunds, p.ledger.ID())
 }
-
-// addReserved returns the new total.
-func (p *payer) addReserved(denom string, change *big.Int) *big.Int {
-	p.reservedMutex.Lock()
-	defer p.reservedMutex.Unlock()
-	p.reserved.addAmount(denom, change)
-	return p.reserved[denom]
-}
-
-func (p *payer) releaseCost(t *task) { p.addReserved(t.costDenom, new(big.Int).Neg(t.cost)) }
 
 func (p *payer) newPayment(t *task) client.TrackedPayment {
 	config, w := p.Config, &t.accepted
 	if t.isCancel {
-		return p.ledger.TrackCancel(client.CancelRequest{ID: t.key, FeeDenom: t.costDenom, MaxFeeMultiple: config.MaxFeeMultiple})
+		return p.ledger.TrackCancel(client.CancelRequest{ID: t.key, FeeDenom: t.denom, MaxFeeMultiple: config.MaxFeeMultiple})
 	}
 	return p.ledger.TrackPayment(client.TransferRequest{
 		PaymentRequest: client.PaymentRequest{
@@ -340,19 +277,29 @@ func (p *payer) newPayment(t *task) client.TrackedPayment {
 	})
 }
 
-// newLoop returns a loop that submits a new transaction only if the database still has its row.
+// newLoop returns a loop that submits a new transaction only if the database still has its row, and the daily limit permits it.
 func (p *payer) newLoop(tasks []*task) (*client.PaymentLoop, []client.TrackedPayment) {
 	payments := make([]client.TrackedPayment, len(tasks))
 	for index, t := range tasks {
 		payments[index] = t.payment
 	}
 	loop := p.ledger.NewPaymentLoop(p.Signer)
-	loop.OnSigned = func(_ context.Context, indexes []int, _ []protocol.SignedTransaction) error {
+	loop.OnSigned = func(ctx context.Context, indexes []int, transactions []protocol.SignedTransaction) error {
 		err := p.confirmSession()
 		if err == nil && slices.ContainsFunc(indexes, func(index int) bool { return tasks[index].isRemoved.Load() }) {
 			err = fmt.Errorf("%w: this replica no longer has one of the withdrawals", client.ErrUnavailable)
 		}
-		return err
+		if err != nil {
+			return err
+		}
+		signed := make([]*task, len(indexes))
+		for position, index := range indexes {
+			signed[position] = tasks[index]
+		}
+		if err := p.checkSignedPayments(ctx, signed, transactions); err != nil {
+			return fmt.Errorf("%w: %w", client.ErrUnavailable, err)
+		}
+		return nil
 	}
 	return loop, payments
 }
@@ -365,11 +312,14 @@ func (p *payer) followInclusions(ctx context.Context) (err error) {
 			return err
 		}
 		tasks = slices.DeleteFunc(tasks, func(t *task) bool {
-			isObsolete := p.isObsolete(t)
-			if isObsolete {
-				p.releaseCost(t)
+			isObsolete, isHeld := p.isObsolete(t), t.limitFailure != nil
+			if isObsolete || isHeld {
+				p.reservations.releaseCost(t)
 			}
-			return isObsolete
+			if isHeld && !isObsolete {
+				p.holdTask(t, t.limitFailure)
+			}
+			return isObsolete || isHeld
 		})
 		loop, payments := p.newLoop(tasks)
 		results, err := loop.RunTrackedRound(ctx, payments, client.StateSaved)
@@ -383,7 +333,7 @@ func (p *payer) followInclusions(ctx context.Context) (err error) {
 				} else if err != nil { // No endpoint has accepted a transaction.
 					p.setWaitingReason(t, err)
 				}
-			} else if p.releaseCost(t); result.Status.Included.Height != 0 {
+			} else if p.reservations.releaseCost(t); result.Status.Included.Height != 0 {
 				p.applyUse(t, newUse(p.ledger, result.Status))
 			} else {
 				p.holdTask(t, result.Err)

@@ -116,6 +116,17 @@ func (p *policy) getDailyLimit(content Content) *protocol.Amount {
 	return p.limits[content.getToken()].PerDay
 }
 
+// listDailyTokens returns the tokens of a ledger that have a daily limit, sorted by denom.
+func (p *policy) listDailyTokens(ledgerID string) (tokens []token) {
+	for key, limit := range p.limits {
+		if key.ledger == ledgerID && limit.PerDay != nil {
+			tokens = append(tokens, key)
+		}
+	}
+	slices.SortFunc(tokens, func(left, right token) int { return cmp.Compare(left.denom, right.denom) })
+	return tokens
+}
+
 func refusef(code, format string, arguments ...any) error {
 	return httpapi.Errorf(http.StatusUnprocessableEntity, code, format, arguments...)
 }

@@ -31,13 +31,10 @@ import (
 //     replicas that have not written are deleted. A replica confirms its session between signing and submitting. One whose
 //     row is missing restores nothing: it forgets its withdrawals and takes a new ID, like a new process.
 //
-// A replica that has not written during takeoverHeartbeatCount heartbeats of another loses its rows to that one. This needs no lock and no certainty: if it is
-// alive, both pay the same content under the same payment ID.
+// takeover.go moves the rows of a replica that has stopped writing.
 
 const (
 	heartbeatInterval = 250 * time.Millisecond
-	// takeoverHeartbeatCount counts heartbeats and not time, so that a pause of all replicas causes no takeover.
-	takeoverHeartbeatCount = 12
 	// minPeerChangeCount writes of a peer include one that began after this session, and whose result the peer has received.
 	minPeerChangeCount = 3
 )
@@ -56,20 +53,25 @@ type session struct {
 	// failureCount and identity are those of the database at the start.
 	failureCount uint64
 	identity     database.Identity
-	// baselines is the latest result of computeBaselines. It is nil until the session is ready for admissions.
-	baselines atomic.Pointer[amounts[token]]
-	// excessKeys is stored before baselines.
-	excessKeys atomic.Pointer[map[string]bool]
-	// failure is the latest reason that it is not.
+	// holders has the database's name in a term, by ledger ID.
+	holders map[string]string
+	// baseline is the latest one. It is nil until the session is ready for admissions.
+	baseline atomic.Pointer[baseline]
+	// isBaselineCurrent means that the latest attempt to compute one has succeeded. baselineSignal starts the next attempt.
+	isBaselineCurrent atomic.Bool
+	baselineSignal    chan struct{}
+	// failure is the latest reason that baseline is nil or not current.
 	failure atomic.Pointer[error]
-	// peers belongs to the heartbeat. It is nil before the first.
+	// peers and formerOwners belong to the heartbeat. Both are nil before the first.
 	peers map[string]*peer
+	// formerOwners has the IDs of deleted replicas that may still own rows.
+	formerOwners map[string]bool
 }
 
 // peer is what a session has observed of another replica.
 type peer struct {
-	sequence  int64
-	isSettled bool
+	sequence               int64
+	isSettled, isConnected bool
 	// changeCount is how often sequence has changed, and idleCount the number of heartbeats since then.
 	changeCount, idleCount int
 }
@@ -78,8 +80,10 @@ func (p *peer) hasWritten() bool { return p.changeCount >= minPeerChangeCount }
 
 // CheckReady returns nil if the replica accepts new withdrawals, and otherwise why it does not.
 func (s *Service) CheckReady() error {
-	_, err := s.getReadySession()
-	return err
+	if _, err := s.getReadySession(); err != nil {
+		return err
+	}
+	return *s.lookupFailure.Load()
 }
 
 func (s *Service) getSession() (*session, error) {
@@ -91,7 +95,7 @@ func (s *Service) getSession() (*session, error) {
 
 func (s *Service) getReadySession() (*session, error) {
 	current, err := s.getSession()
-	if err == nil && current.baselines.Load() == nil {
+	if err == nil && current.baseline.Load() == nil {
 		return nil, newUnavailableError(*current.failure.Load())
 	}
 	return current, err
@@ -112,8 +116,9 @@ func (n *session) write(addStatements func(*database.Batch), onCommit func()) er
 	batch := database.Batch{Identity: n.identity}
 	batch.Exec(lockReplica, s.replicaID)
 	// If the row is missing or behind, the subquery gives NULL, which the column refuses.
-	batch.Exec(`INSERT INTO replicas VALUES ($1, (SELECT sequence + 1 FROM replicas WHERE id = $1 AND sequence = $2), $3)
-		ON CONFLICT (id) DO UPDATE SET sequence = excluded.sequence, is_settled = excluded.is_settled`, s.replicaID, s.sequence, n.isSettled.Load())
+	batch.Exec(`INSERT INTO replicas VALUES ($1, (SELECT sequence + 1 FROM replicas WHERE id = $1 AND sequence = $2), $3, $4)
+		ON CONFLICT (id) DO UPDATE SET sequence = excluded.sequence, is_settled = excluded.is_settled, is_connected = excluded.is_connected`,
+		s.replicaID, s.sequence, n.isSettled.Load(), !s.isDisconnected.Load())
 	s.rememberPeers(&batch)
 	if addStatements != nil {
 		addStatements(&batch)
@@ -154,16 +159,19 @@ func (s *Service) confirmSession() error {
 }
 
 func (s *Service) runSession(ctx context.Context) error {
-	n := &session{service: s, failureCount: s.DB.CountFailures()}
+	n := &session{service: s, failureCount: s.DB.CountFailures(), holders: make(map[string]string), baselineSignal: make(chan struct{}, 1)}
 	n.ctx, n.end = context.WithCancelCause(ctx)
 	defer n.end(nil)
 	n.setFailure(errors.New("the replica is waiting until earlier transactions have expired, which takes up to a minute after a start"))
 	if err := n.restoreRows(); err != nil {
 		return err
 	}
+	for ledgerID, p := range s.payers {
+		n.holders[ledgerID] = p.buildHolder(n.identity)
+	}
 	s.session.Store(n)
 	var group errgroup.Group
-	for _, run := range []func() error{n.sendHeartbeats, n.awaitExpiry, n.updateBaselines} {
+	for _, run := range []func() error{n.sendHeartbeats, n.awaitExpiry, n.updateBaseline} {
 		group.Go(func() error {
 			if err := run(); err != nil {
 				n.end(err)
@@ -206,7 +214,7 @@ func (n *session) restoreRows() error {
 	s.sequence += 2
 	write.Identity = n.identity
 	write.Exec(lockReplica, s.replicaID)
-	write.Exec(`INSERT INTO replicas VALUES ($1, CASE WHEN (SELECT count(*) FROM replicas WHERE id = $1) = $3 THEN CAST($2 AS BIGINT) END, FALSE)
+	write.Exec(`INSERT INTO replicas VALUES ($1, CASE WHEN (SELECT count(*) FROM replicas WHERE id = $1) = $3 THEN CAST($2 AS BIGINT) END, FALSE, TRUE)
 		ON CONFLICT (id) DO UPDATE SET sequence = $2, is_settled = FALSE`, s.replicaID, s.sequence, rowCount)
 	s.rememberPeers(&write)
 	for _, item := range items {
@@ -277,21 +285,10 @@ func (n *session) sendHeartbeat() error {
 	s := n.service
 	var adopted []*Withdrawal
 	var cancelledKeys []string
-	observed := make(map[string]*peer)
+	observed, formerOwners := make(map[string]*peer), make(map[string]bool)
 	settlesByExpiry := n.hasExpired.Load() && n.peers != nil && !n.isSettled.Load()
 	return n.write(func(batch *database.Batch) {
-		const takeOver = `UPDATE withdrawals SET owner = $1 WHERE owner = $2 RETURNING ` + withdrawalColumns
-		for id, p := range n.peers {
-			if p.idleCount < takeoverHeartbeatCount && (!settlesByExpiry || p.changeCount > 0) {
-				continue
-			}
-			// An unsettled replica leaves the row, which tells the others that its transactions may lack theirs.
-			if n.isSettled.Load() || settlesByExpiry {
-				batch.Exec(`DELETE FROM replicas WHERE id = $1`, id)
-			}
-			batch.Query(collectRows(&adopted), takeOver, s.replicaID, id)
-		}
-		batch.Query(collectRows(&adopted), takeOver, s.replicaID, "")
+		n.addTakeovers(batch, settlesByExpiry, &adopted, formerOwners)
 		batch.Query(func(row database.Row) error {
 			cancelledKeys = append(cancelledKeys, "")
 			return row.Scan(&cancelledKeys[len(cancelledKeys)-1])
@@ -299,10 +296,10 @@ func (n *session) sendHeartbeat() error {
 		batch.Query(func(row database.Row) error {
 			var id string
 			p := new(peer)
-			err := row.Scan(&id, &p.sequence, &p.isSettled)
+			err := row.Scan(&id, &p.sequence, &p.isSettled, &p.isConnected)
 			observed[id] = p
 			return err
-		}, `SELECT id, sequence, is_settled FROM replicas WHERE id <> $1`, s.replicaID)
+		}, `SELECT id, sequence, is_settled, is_connected FROM replicas WHERE id <> $1`, s.replicaID)
 	}, func() {
 		if len(adopted) > 0 {
 			s.metrics.takeoverCount.Add(float64(len(adopted)))
@@ -317,6 +314,12 @@ func (n *session) sendHeartbeat() error {
 		if settlesByExpiry {
 			n.markSettled()
 		}
+		for id := range n.peers {
+			if observed[id] == nil {
+				formerOwners[id] = true
+			}
+		}
+		n.formerOwners = formerOwners
 		n.recordPeers(observed)
 	})
 }
@@ -382,28 +385,4 @@ func (n *session) awaitExpiry() error {
 		n.hasExpired.Store(hasExpired)
 		return hasExpired, nil
 	})
-}
-
-// updateBaselines makes a settled session ready. After a failure it keeps the previous baselines, which remain upper bounds.
-func (n *session) updateBaselines() error {
-	s := n.service
-	if err := poll.WaitUntil(n.ctx, readyPollInterval, n.isSettled.Load); err != nil {
-		return err
-	}
-	for {
-		delay := baselineInterval
-		excessKeys := make(map[string]bool)
-		if baselines, err := s.computeBaselines(n.ctx, n.identity, excessKeys); err == nil {
-			if n.excessKeys.Store(&excessKeys); n.baselines.Swap(&baselines) == nil {
-				s.Logger.Info("accepting withdrawals")
-			}
-		} else if n.ctx.Err() == nil {
-			s.Logger.Warn("retrying the daily totals", "error", err)
-			n.setFailure(err)
-			delay = time.Second
-		}
-		if err := poll.Sleep(n.ctx, delay); err != nil {
-			return err
-		}
-	}
 }

@@ -2,9 +2,13 @@ package withdrawals
 
 import (
 	"context"
+	"fmt"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/internal/custody/custodytest"
@@ -72,4 +76,43 @@ func TestSessionSettlesOnlyWithACompleteListOfWritingReplicas(t *testing.T) {
 		}
 		require.Equal(t, test.expected, n.isSettled.Load(), name)
 	}
+}
+
+// The replica that began the takeover has deleted the owner's row, and died.
+func TestTakeoverContinuesInBoundedSteps(t *testing.T) {
+	custodytest.RunOnEachDatabase(t, func(t *testing.T, location string) {
+		n := startSession(t, location)
+		rows := make([]*Withdrawal, rowsPerTakeover+1)
+		for index := range rows {
+			rows[index] = &Withdrawal{ID: fmt.Sprint(index), owner: new("deleted")}
+		}
+		require.NoError(t, n.write(func(batch *database.Batch) { batch.QueryList(nil, insertRows, listValues(rows)) }, nil))
+		for _, expectedCount := range []int{0, rowsPerTakeover, 1} {
+			var adopted []*Withdrawal
+			formerOwners := make(map[string]bool)
+			require.NoError(t, n.write(func(batch *database.Batch) { n.addTakeovers(batch, false, &adopted, formerOwners) }, nil))
+			require.Equal(t, expectedCount, len(adopted))
+			n.formerOwners = formerOwners
+		}
+		require.Empty(t, n.formerOwners)
+	})
+}
+
+func TestEachRequestWaitsEquallyLongForAReadySession(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := new(Service)
+		s.admissions = newBatcher(ledgerBatchInterval, s.admitRequests)
+		go func() { _ = s.admissions.run(t.Context()) }()
+		var requests sync.WaitGroup
+		for range 3 * maxConcurrentBatches {
+			requests.Go(func() {
+				startTime := time.Now()
+				_, err := s.admitRequest(t.Context(), request{id: "1"})
+				assert.ErrorIs(t, err, database.ErrUnavailable)
+				assert.InDelta(t, readyTimeout, time.Since(startTime), float64(time.Second))
+			})
+			time.Sleep(time.Second)
+		}
+		requests.Wait()
+	})
 }

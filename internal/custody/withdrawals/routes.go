@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 	"unicode"
@@ -54,18 +55,18 @@ func parseTarget(r *http.Request) (id string, deadline time.Time, _ error) {
 }
 
 // parseContent applies the rules that depend on neither the configured limits nor the state of the ledgers.
-func (s *Service) parseContent(r *http.Request, id string) (content Content, err error) {
+func (s *Service) parseContent(r *http.Request) (content Content, err error) {
 	var body struct {
-		Ledger   string  `json:"ledger"`
-		Receiver string  `json:"receiver"`
-		Denom    string  `json:"denom"`
-		Amount   string  `json:"amount"`
-		Memo     *string `json:"memo"`
+		Ledger   string `json:"ledger"`
+		Receiver string `json:"receiver"`
+		Denom    string `json:"denom"`
+		Amount   string `json:"amount"`
+		Memo     string `json:"memo"`
 	}
 	if err := httpapi.DecodeBody(r, maxBodySize, &body); err != nil {
 		return content, err
 	}
-	content = Content{Ledger: body.Ledger, Denom: body.Denom, Memo: *cmp.Or(body.Memo, &id)}
+	content = Content{Ledger: body.Ledger, Denom: body.Denom, Memo: body.Memo}
 	if content.Ledger == "" && len(s.policy.ledgerIDs) == 1 {
 		content.Ledger = s.policy.ledgerIDs[0]
 	}
@@ -78,7 +79,7 @@ func (s *Service) parseContent(r *http.Request, id string) (content Content, err
 	if err := httpapi.CheckIdentifier("denom", content.Denom, protocol.MaxDenomLength); err != nil {
 		return content, err
 	}
-	if _, address, err := protocol.ParseAnyAddress("receiver", content.Receiver); err == nil && content.Memo == deposits.FormatColdMemo(address) {
+	if _, address, err := protocol.ParseAnyAddress("receiver", content.Receiver); err == nil && deposits.IsColdMemo(content.Memo, address) {
 		return content, httpapi.Invalidf("memo %s is reserved for sweeps to this receiver", protocol.QuoteText(content.Memo))
 	}
 	content.Amount, err = protocol.ParseAmount("amount", body.Amount)
@@ -91,7 +92,7 @@ func (s *Service) loadOrAdmit(ctx context.Context, input request) (*Withdrawal, 
 	if row, err := s.loadRow(ctx, input.id); row != nil || err != nil {
 		return row, err
 	}
-	return s.admissions.submitCall(ctx, input)
+	return s.admitRequest(ctx, input)
 }
 
 // awaitRow returns the latest row that it can read, once isDone accepts it or deadline has passed.
@@ -109,11 +110,11 @@ func (s *Service) putWithdrawal(r *http.Request) (int, any, error) {
 	if err != nil {
 		return 0, nil, err
 	}
-	content, err := s.parseContent(r, id)
+	content, err := s.parseContent(r)
 	if err != nil {
 		return 0, nil, err
 	}
-	row, err := s.loadOrAdmit(r.Context(), request{id, content})
+	row, err := s.loadOrAdmit(r.Context(), request{id: id, content: content})
 	if err == nil {
 		err = checkRepetition(row, id, content)
 	}
@@ -137,7 +138,7 @@ func checkRepetition(row *Withdrawal, id string, content Content) error {
 	case row.ID != id:
 		return httpapi.Errorf(http.StatusConflict, httpapi.CodeConflict, "id %s is another spelling of the known id %s",
 			protocol.QuoteText(id), protocol.QuoteText(row.ID))
-	case !row.isSame(content):
+	case !row.satisfies(id, content):
 		return newConflictError(id, row.Content)
 	}
 	return nil
@@ -199,13 +200,23 @@ func (s *Service) getProof(r *http.Request) (int, any, error) {
 	if row.TransactionID.IsZero() {
 		return 0, nil, httpapi.Errorf(http.StatusConflict, "no_proof", "no finalized block is known to have withdrawal %s yet", protocol.QuoteText(id))
 	}
+	return accounts.EncodeProof(s.findProof(r.Context(), row))
+}
+
+// findProof returns the proof of the transaction of row. A conflicting one may be on the other ledger, and one of another program
+// may have another payment ID, or none.
+func (s *Service) findProof(ctx context.Context, row *Withdrawal) (*client.Proof, error) {
 	ledger := s.payers[row.Ledger].ledger
-	proof, err := ledger.GetPaymentProof(r.Context(), s.hotAddress, protocol.DerivePaymentID(BuildKey(id)))
-	if err != nil {
-		// An earlier release, or a program that uses the exact spelling, paid without that payment ID.
-		proof, err = ledger.GetProof(r.Context(), client.Reference{ID: row.TransactionID})
+	ids := slices.Compact([]protocol.PaymentID{protocol.DerivePaymentID(BuildKey(row.ID)), protocol.DerivePaymentID(row.ID)})
+	for _, searched := range []*client.Ledger{ledger, ledger.Counterparty()} {
+		statuses, _ := searched.FindPayments(ctx, s.hotAddress, ids) // The query by transaction ID reports an outage.
+		for index, status := range statuses {
+			if status != nil && status.ID == row.TransactionID {
+				return searched.GetPaymentProof(ctx, s.hotAddress, ids[index])
+			}
+		}
 	}
-	return accounts.EncodeProof(proof, err)
+	return ledger.GetProof(ctx, client.Reference{ID: row.TransactionID})
 }
 
 func (s *Service) listOpenWithdrawals(r *http.Request) (int, any, error) {

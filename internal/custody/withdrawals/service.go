@@ -12,7 +12,8 @@
 //  2. payer.go signs and submits, proves the transaction that used the ID, and then follows a transfer to its outcome.
 //  3. tracker.go stores the progress, and appends an event for a final state.
 //
-// replica.go detects a loss of writes, decides when admission may resume, and takes over the rows of a dead replica.
+// replica.go detects a loss of writes, and decides when admission may resume. takeover.go moves the rows of a dead replica, and
+// lease.go keeps the daily limits if several databases accept writes.
 package withdrawals
 
 import (
@@ -73,6 +74,9 @@ type Service struct {
 	hasSettled atomic.Bool
 	// hasUsedNewKey means that a session has relied on IsNewKey, which holds only for the first.
 	hasUsedNewKey atomic.Bool
+	// lookupFailure points to the result of the latest probe of the ledgers. isDisconnected means that several have failed.
+	lookupFailure  atomic.Pointer[error]
+	isDisconnected atomic.Bool
 }
 
 // New validates options.Config against the network. It makes no request.
@@ -92,6 +96,7 @@ func New(options Options) (*Service, error) {
 	if s.finder, err = newFinder(options, publicKey); err != nil {
 		return nil, err
 	}
+	s.lookupFailure.Store(&errNotProbed)
 	s.tracker = newTracker()
 	s.metrics = newMetrics(s)
 	s.admissions = newBatcher(ledgerBatchInterval, s.admitRequests)
@@ -110,6 +115,10 @@ func (s *Service) AddLoops(addLoop func(name string, run func(context.Context) e
 	addLoop("withdrawal_lookups", s.lookups.run)
 	addLoop("withdrawal_reads", s.reads.run)
 	addLoop("withdrawal_progress", s.storeProgress)
+	addLoop("withdrawal_probes", s.probeLedgers)
+	for _, ledger := range s.policy.dailyLedgers {
+		addLoop("withdrawal_lease_"+ledger.ID(), s.payers[ledger.ID()].maintainLease)
+	}
 	for id, p := range s.payers {
 		addLoop("withdrawal_checks_"+id, p.checkHeld)
 		addLoop("withdrawal_submissions_"+id, p.submitTasks)

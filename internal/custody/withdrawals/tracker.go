@@ -205,7 +205,10 @@ func (s *Service) storeItems(current *session, items []*item) error {
 					i.key, row.Ledger, row.Receiver, row.Denom, row.Amount.String(), row.Memo)
 			}
 			values = append(values, i.key, string(row.State), row.formatTransactionID(), int64(row.SavedHeight), row.Fee.String(), row.WaitingReason)
-			if savedHeights[row.Ledger] = max(savedHeights[row.Ledger], row.SavedHeight); row.State.isFinal() {
+			if row.SavedHeight != 0 {
+				savedHeights[row.savedLedgerID] = max(savedHeights[row.savedLedgerID], row.SavedHeight)
+			}
+			if row.State.isFinal() {
 				finished = append(finished, i)
 				finalEvents = append(finalEvents, events.Event{
 					ID: "withdrawal/" + i.key + "/" + string(row.State), Type: "withdrawal", Data: row, Height: row.SavedHeight,

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/custody/database"
 	"github.com/proofrelay/proofrelay/internal/custody/payoutstore"
 	"github.com/proofrelay/proofrelay/internal/payoutfile"
@@ -29,6 +30,11 @@ var Schemas = []database.Schema{payoutstore.Schema, {Name: "withdrawals", Migrat
 	`CREATE TABLE accepted_totals (ledger TEXT, denom TEXT, shift BIGINT, total BIGINT NOT NULL, PRIMARY KEY (ledger, denom, shift))`,
 	`CREATE TABLE saved_heights (ledger TEXT PRIMARY KEY, height BIGINT NOT NULL)`,
 	`CREATE TABLE daily_spending (ledger TEXT PRIMARY KEY, checkpoint TEXT NOT NULL)`,
+}, {
+	// Release 0.4.0 could store a height of the other ledger. A starting replica knows a later block than any row has.
+	`DELETE FROM saved_heights`,
+	`ALTER TABLE accepted_totals ADD COLUMN min_height BIGINT NOT NULL DEFAULT 0`,
+	`ALTER TABLE replicas ADD COLUMN is_connected BOOLEAN NOT NULL DEFAULT TRUE`,
 }}}}
 
 // State is the progress of a withdrawal. Every state but StatePending and StateFailed is proven.
@@ -66,8 +72,13 @@ func (c Content) convertToPayout(id string) payout.Withdrawal {
 	return payout.Withdrawal{ID: id, Receiver: c.Receiver, Coin: protocol.Coin{Denom: c.Denom, Amount: c.Amount}, Memo: c.Memo}
 }
 
-func (c Content) isSame(other Content) bool {
-	return c.Ledger == other.Ledger && c.convertToPayout("").HasSamePayment(other.convertToPayout(""))
+// satisfies reports whether c is the payment that a request for id describes. One without a memo also accepts id as the memo, which
+// was the default of release 0.4.0.
+func (c Content) satisfies(id string, requested Content) bool {
+	if requested.Memo == "" && c.Memo == id {
+		requested.Memo = id
+	}
+	return c.Ledger == requested.Ledger && c.convertToPayout("").HasSamePayment(requested.convertToPayout(""))
 }
 
 func (c Content) describePayment() string {
@@ -83,6 +94,9 @@ type Progress struct {
 	Fee         protocol.Amount `json:"fee,omitzero"`
 	// WaitingReason says why a pending withdrawal is not being paid now.
 	WaitingReason string `json:"waiting_reason,omitempty"`
+
+	// savedLedgerID is the ledger of SavedHeight, which need not be the one that was to pay. It is not stored.
+	savedLedgerID string
 }
 
 // Withdrawal is one row, and the body of a response.
@@ -195,18 +209,25 @@ func Import(batch *database.Batch, withdrawals ...Withdrawal) {
 	batch.QueryList(nil, insertNewRows, listValues(rows))
 }
 
-// SumUnpaid returns the total by denom of all replicas' pending withdrawals from the ledger ledgerID, without their fees.
-// A total that overflows stays at its last value.
-func (s *Service) SumUnpaid(ctx context.Context, ledgerID string) (map[string]protocol.Amount, error) {
+// SumUnpaid returns the total by denom of all replicas' pending withdrawals from the ledger ledgerID, and the most payment fees
+// that the pending withdrawals of both ledgers can cost there, in any denom. A total that overflows stays at its last value.
+func (s *Service) SumUnpaid(ctx context.Context, ledgerID string) (totals map[string]protocol.Amount, feeCount uint64, _ error) {
+	var batch database.Batch
 	var rows []*Withdrawal
-	err := s.DB.Query(ctx, collectRows(&rows), selectPending, ledgerID)
-	totals := make(map[string]protocol.Amount)
+	var pendingCount uint64
+	batch.Query(collectRows(&rows), selectPending, ledgerID)
+	batch.Query(database.ScanInto(&pendingCount), `SELECT count(*) FROM withdrawals WHERE owner IS NOT NULL AND state = 'pending'`)
+	err := s.DB.Read(ctx, &batch)
+	totals = make(map[string]protocol.Amount)
 	for _, row := range rows {
 		if total, ok := totals[row.Denom].Add(row.Amount); ok && !row.isEmpty() {
 			totals[row.Denom] = total
 		}
 	}
-	return totals, err
+	return totals, pendingCount * maxTransactionCount * cmp.Or(s.Config.MaxFeeMultiple, client.DefaultMaxFeeMultiple), err
 }
+
+// maxTransactionCount is the most transactions that one withdrawal needs on one ledger: a term, the mark of the home ledger, a claim and the payment.
+const maxTransactionCount = 4
 
 const selectPending = `SELECT ` + withdrawalColumns + ` FROM withdrawals WHERE owner IS NOT NULL AND state = 'pending' AND ledger = $1`

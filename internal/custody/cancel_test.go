@@ -1,0 +1,64 @@
+package custody
+
+import (
+	"encoding/hex"
+	"fmt"
+	"net/http"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/externalsigner"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// seedVariable makes the test's executable an external signer that refuses every denom but uusd.
+const seedVariable = "CUSTODY_TEST_SIGNER_SEED"
+
+func TestMain(m *testing.M) {
+	seed, _ := hex.DecodeString(os.Getenv(seedVariable))
+	if len(seed) != protocol.SeedSize {
+		os.Exit(m.Run())
+	}
+	key := protocol.NewPrivateKey([protocol.SeedSize]byte(seed))
+	err := externalsigner.Serve(os.Stdin, os.Stdout, externalsigner.Key{
+		PublicKey: key.PublicKey(),
+		Check: func(message *externalsigner.Message) error {
+			if denom := message.Transaction.Denom; denom != "uusd" {
+				return fmt.Errorf("denom %s has no limit", denom)
+			}
+			return nil
+		},
+		Sign: func(signedBytes []byte) ([]byte, error) { return new(key.Sign(signedBytes))[:], nil },
+	})
+	if err != nil {
+		os.Exit(1)
+	}
+}
+
+func testCancelsInDenomOfSigner(t *testing.T, w *testWallet) {
+	signer, err := externalsigner.NewProcess(externalsigner.Config{
+		Command: []string{os.Args[0]}, Environment: []string{fmt.Sprintf("%s=%x", seedVariable, w.key.Seed())},
+	}, w.key.PublicKey())
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = signer.Close() })
+	w.signer = signer
+	w.addFunds(w.network.Kestrel, "ukes", 100)
+	r := w.startReplica("custody.db", "ledgers = ['kestrel']")
+	require.Equal(t, "cancelled", r.awaitOutcome(http.MethodDelete, "unknown", ""))
+}
+
+func testCancelsOnFundedLedger(t *testing.T, funded *testWallet) {
+	w := newEmptyWallet(t, funded.network)
+	w.addFunds(w.network.Kestrel, "uusd", 1)
+	r := w.startReplica("custody.db", "")
+	// No ledger has the fee yet, so the row gets the first.
+	status, _ := r.repeatRequest(http.MethodDelete, "/v1/withdrawals/early", "")
+	require.Equal(t, http.StatusAccepted, status)
+	w.addFunds(w.network.Osprey, "uosp", 100_000)
+	for _, id := range []string{"early", "late"} {
+		require.Equal(t, "cancelled", r.awaitOutcome(http.MethodDelete, id, ""))
+		require.Equal(t, "osprey", r.getObject("/v1/withdrawals/" + id)["ledger"])
+	}
+}
