@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/proofrelay/proofrelay/protocol"
@@ -153,17 +154,44 @@ func countTransactions(rate uint64, duration time.Duration) int {
 	return int((time.Duration(rate)*duration + time.Second - 1) / time.Second)
 }
 
+// Weights has one element for each resource of a block, in units of which a block holds BlockLimits.MaxTransactions.
+type Weights [resourceCount]int
+
+// These are indexes of Weights.
+const (
+	TransactionResource = resourceTransactions
+	PaymentIDResource   = resourcePaymentIDs
+	ResourceCount       = resourceCount
+)
+
+// Add adds other to w.
+func (w *Weights) Add(other Weights) {
+	for resource, weight := range other {
+		w[resource] += weight
+	}
+}
+
+// WeighResources returns what transaction takes of each resource, rounded up.
+func (l *BlockLimits) WeighResources(transaction *Transaction) Weights {
+	return l.weighQuota(transaction.getLoad().quota)
+}
+
+func (l *BlockLimits) weighQuota(counts quota) Weights {
+	weights := Weights{resourceTransactions: counts[resourceTransactions]}
+	for resource := resourceExtraBytes; resource < resourceCount; resource++ {
+		if count := counts[resource]; count > 0 {
+			weights[resource] = (count*l.MaxTransactions-1)/l.maxExecuted[resource] + 1
+		}
+	}
+	return weights
+}
+
 // WeighTransaction returns the number of plain payments that take as large a part of a block as transaction
 // takes of its scarcest resource, or as many signatures. It is at least 1.
 func (l BlockLimits) WeighTransaction(transaction *Transaction) int {
 	weighed := transaction.getLoad()
-	weight := weighed.signatureCount
-	for resource := resourceExtraBytes; resource < resourceCount; resource++ {
-		if count := weighed.quota[resource]; count > 0 {
-			weight = max(weight, (count*l.MaxTransactions-1)/l.maxExecuted[resource]+1)
-		}
-	}
-	return weight
+	weights := l.weighQuota(weighed.quota)
+	return max(weighed.signatureCount, slices.Max(weights[:]))
 }
 
 // findExceededResource returns a resource of which executed has too much, or -1.

@@ -64,11 +64,21 @@ func TestEachResourceIsBoundedAndItsFloodDisplacesNoPlainTransfer(t *testing.T) 
 	}
 }
 
-func TestDeferredSenderKeepsItsOrder(t *testing.T) {
+func TestUsedUpResourceDefersOnlyItsUsersAndTheirSuccessors(t *testing.T) {
 	host := newSlowLedger(t)
-	openings := signRepeatedly(13, func() protocol.SignedTransaction { return host.SignOperation(0, buildOpenChannel(host)) })
-	block, _ := host.CommitProposal(buildBlock(host, openings, []protocol.SignedTransaction{signTransfer(host, 0)}), ledger.ProposalOptions{})
-	require.Equal(t, ledger.Counts{Transactions: 12}, block.Counts)
+	signSequenced := func(accountIndex int, number uint64, operation protocol.Operation) protocol.SignedTransaction {
+		transaction := host.BuildTransaction(operation)
+		transaction.Sequence = &protocol.AccountSequence{Number: number, ValidFromHeight: 1}
+		return transaction.Sign(ledgertest.DeriveAccountKey(accountIndex))
+	}
+	openings := signRepeatedly(12, func() protocol.SignedTransaction { return host.SignOperation(0, buildOpenChannel(host)) })
+	block, _ := host.CommitProposal(buildBlock(host,
+		[]protocol.SignedTransaction{signSequenced(1, 0, host.BuildTransfer(1))},
+		append(openings, signSequenced(1, 1, host.BuildTransfer(1)), signSequenced(2, 0, host.BuildTransfer(1))),
+		[]protocol.SignedTransaction{signTransfer(host, 0), signSequenced(2, 1, host.BuildTransfer(1))},
+	), ledger.ProposalOptions{})
+	require.Equal(t, ledger.Counts{Transactions: 11 + 3, SentPackets: 3}, block.Counts)
+	require.Empty(t, block.Skipped, "a skipped successor would leave the pools with its bundle")
 }
 
 func TestFailingTransactionsTakeNoCapacityFromOthers(t *testing.T) {

@@ -25,14 +25,16 @@ func (t *Transaction) PaymentID() protocol.PaymentID {
 	return t.details.paymentID
 }
 
-// CanReplace reports whether t, which has the payment ID of pooled, cancels it or offers a higher fee. Its account
-// sequence, if it has one, must be that of pooled, since only one of the two can execute.
+// CanReplace reports whether t, which has the payment ID of pooled, cancels it or offers a higher fee. Only a cancel replaces
+// a cancel. Its account sequence, if it has one, must be that of pooled, since only one of the two can execute.
 func (t *Transaction) CanReplace(pooled *Transaction) bool {
 	if sequence, other := t.AccountSequence(), pooled.AccountSequence(); sequence != nil && (other == nil || sequence.Number != other.Number) {
 		return false
 	}
-	isCancel := t.Kind == protocol.OperationCancelPayment && pooled.Kind != protocol.OperationCancelPayment
-	return isCancel || (t.denom == pooled.denom && t.fee.Cmp(pooled.fee) > 0)
+	if isCancel := t.Kind == protocol.OperationCancelPayment; isCancel != (pooled.Kind == protocol.OperationCancelPayment) {
+		return isCancel
+	}
+	return t.denom == pooled.denom && t.fee.Cmp(pooled.fee) > 0
 }
 
 // GetPaymentLogHead returns the commitment to the payment IDs that the blocks up to s have used.

@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 
+	"github.com/proofrelay/proofrelay/internal/ledger/paymentlog"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -14,7 +15,7 @@ type ProposalOptions struct {
 	// only the work on a backlog, as propose_deliveries.go describes. 0 means no limit.
 	PacketBudget int
 	// OnPlan, if set, receives the block of Propose before its transactions are executed. The proposal has
-	// the same contents unless a bundle is repacked or a refund freezes the light client.
+	// the same contents unless a bundle is repacked, a payment is replaced or a refund freezes the light client.
 	OnPlan func(planned *Block)
 }
 
@@ -23,7 +24,8 @@ type Proposal struct {
 	Block *Block
 	// Result equals the result of Execute for Block.
 	Result *Result
-	// RepackedBundles are the bundles of Block that hold a part of a candidate. No peer has their bodies yet.
+	// RepackedBundles are the bundles of Block that hold a part of a candidate, or copies of replacements. Peers may lack
+	// their bodies.
 	RepackedBundles []*Bundle
 }
 
@@ -41,19 +43,24 @@ type ProposalBuilder struct {
 	relays          []*Relay
 	bundles         []*Bundle
 	repackedBundles []*Bundle
-	// deferredSenders have a transaction that did not fit. Their later ones wait too, which keeps their order.
-	deferredSenders map[protocol.Address]bool
+	// After a transaction that did not fit, its sender's later account sequences wait too, and so does whatever it replaces.
+	deferredSequences map[protocol.Address]bool
+	deferredPayments  map[paymentlog.Key]bool
 	// queuedBundles are candidates that wait for the relay messages of a version 1 block.
 	queuedBundles []*Bundle
+	// replacements is described in propose_replacements.go. hasReplacements is by the shard of their senders.
+	replacements    map[paymentlog.Key]*Transaction
+	hasReplacements [shardCount]bool
 }
 
 // StartProposal starts the next block, for which CheckVersion must pass.
 func (s *State) StartProposal(options ProposalOptions) *ProposalBuilder {
 	block := s.startBlock()
 	return &ProposalBuilder{
-		block:           block,
-		budget:          newProposalBudget(options, &block.limits),
-		deferredSenders: map[protocol.Address]bool{},
+		block:             block,
+		budget:            newProposalBudget(options, &block.limits),
+		deferredSequences: map[protocol.Address]bool{},
+		deferredPayments:  map[paymentlog.Key]bool{},
 	}
 }
 

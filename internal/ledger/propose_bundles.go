@@ -1,30 +1,31 @@
 package ledger
 
-import (
-	"slices"
-
-	"github.com/proofrelay/proofrelay/protocol"
-)
+import "github.com/proofrelay/proofrelay/protocol"
 
 // executeCandidates executes candidates in order until the block is full, and returns how many it used. Each
 // round takes the bundles that would fit if all their transactions succeeded, so failures use no capacity.
 func (b *ProposalBuilder) executeCandidates(candidates []*Bundle) (consumedCount int) {
-	for consumedCount < len(candidates) {
-		remaining := candidates[consumedCount:]
+	remaining, isInserted := b.insertReplacements(candidates)
+	for len(remaining) > 0 {
 		round := remaining[:b.countWholeBundles(remaining)]
-		consumedCount += len(round)
+		consumed := round
 		isRepacked := len(round) == 0
 		if isRepacked {
 			isFull := b.block.counts.Transactions == b.block.limits.MaxTransactions
 			if isFull || b.block.isVersion1() || !b.budget.hasCapacity(newItemCost(itemWeight{lane: transactionLane}, 0)) {
 				break
 			}
-			round = b.selectTransactions(remaining[0])
-			consumedCount++
+			round, consumed = b.selectTransactions(remaining[0]), remaining[:1]
 		}
 		for _, outcome := range b.block.applyBundles(round, false) {
-			b.addOutcome(outcome, isRepacked)
+			b.addOutcome(outcome, isRepacked || isInserted[outcome.Bundle])
 		}
+		for _, bundle := range consumed {
+			if !isInserted[bundle] {
+				consumedCount++
+			}
+		}
+		remaining = remaining[len(consumed):]
 	}
 	return consumedCount
 }
@@ -36,7 +37,7 @@ func (b *ProposalBuilder) countWholeBundles(bundles []*Bundle) int {
 	for index, bundle := range bundles {
 		cost := newItemCost(weighBundle(bundle), 0)
 		executed.addLoad(bundle.load, 1)
-		if !budget.hasCapacity(cost) || b.block.limits.findExceededResource(&executed) >= 0 || b.hasDeferredSender(bundle) {
+		if !budget.hasCapacity(cost) || b.block.limits.findExceededResource(&executed) >= 0 || b.hasDeferredTransaction(bundle) {
 			return index
 		}
 		budget.reserveCapacity(cost)
@@ -44,14 +45,33 @@ func (b *ProposalBuilder) countWholeBundles(bundles []*Bundle) int {
 	return len(bundles)
 }
 
-func (b *ProposalBuilder) hasDeferredSender(bundle *Bundle) bool {
-	return len(b.deferredSenders) > 0 && slices.ContainsFunc(bundle.Transactions, func(transaction Transaction) bool {
-		return b.deferredSenders[transaction.Sender]
-	})
+func (b *ProposalBuilder) hasDeferredTransaction(bundle *Bundle) bool {
+	if len(b.deferredSequences)+len(b.deferredPayments) > 0 {
+		for index := range bundle.Transactions {
+			if b.isDeferred(&bundle.Transactions[index]) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
-// selectTransactions returns at most one new bundle, with those transactions of bundle that apply to the parent and that
-// fit. A sender that has used up a scarce resource thus delays nobody whose transactions do not need it.
+func (b *ProposalBuilder) isDeferred(transaction *Transaction) bool {
+	key := transaction.PaymentKey()
+	return (key != nil && b.deferredPayments[*key]) || (transaction.AccountSequence() != nil && b.deferredSequences[transaction.Sender])
+}
+
+func (b *ProposalBuilder) deferTransaction(transaction *Transaction) {
+	if key := transaction.PaymentKey(); key != nil {
+		b.deferredPayments[*key] = true
+	}
+	if transaction.AccountSequence() != nil {
+		b.deferredSequences[transaction.Sender] = true
+	}
+}
+
+// selectTransactions returns at most one new bundle, with those transactions of bundle that can still execute and that
+// fit. A used-up resource thus delays no transaction that does not need it.
 func (b *ProposalBuilder) selectTransactions(bundle *Bundle) []*Bundle {
 	var selected []Transaction
 	parent := b.block.base
@@ -60,7 +80,15 @@ func (b *ProposalBuilder) selectTransactions(bundle *Bundle) []*Bundle {
 	weight := itemWeight{lane: transactionLane}
 	for index := range bundle.Transactions {
 		transaction := &bundle.Transactions[index]
-		if b.deferredSenders[transaction.Sender] || parent.CheckTransactionRulesAt(transaction, nextSequences[transaction.Sender]) != nil ||
+		nextSequence := max(nextSequences[transaction.Sender], b.block.shards[bundle.shardIndexes[index]].accountSequences[transaction.Sender])
+		if b.hasExecuted(transaction) || b.hasUsedPaymentID(transaction) {
+			continue
+		}
+		if b.isDeferred(transaction) {
+			b.deferTransaction(transaction)
+			continue
+		}
+		if parent.CheckTransactionRulesAt(transaction, nextSequence) != nil ||
 			parent.CheckFunds(transaction, parent.balances.GetBalance(parent.GetDebitKey(transaction))) != nil {
 			continue
 		}
@@ -69,7 +97,7 @@ func (b *ProposalBuilder) selectTransactions(bundle *Bundle) []*Bundle {
 		nextWeight := weight
 		nextWeight.addTransaction(transaction)
 		if b.block.limits.findExceededResource(&nextExecuted) >= 0 || !b.budget.hasCapacity(newItemCost(nextWeight, 0)) {
-			b.deferredSenders[transaction.Sender] = true
+			b.deferTransaction(transaction)
 			continue
 		}
 		executed = nextExecuted

@@ -84,14 +84,19 @@ func alterRoot(_ *ledger.State, block *ledger.Block, items [][]byte) [][]byte {
 
 // forgeTransfer redirects a pooled transfer to the proposer, and keeps the original signature.
 func forgeTransfer(parent *ledger.State, block *ledger.Block, _ [][]byte) [][]byte {
-	if len(block.Bundles) == 0 {
-		return nil
+	for _, bundle := range block.Bundles {
+		for index := range bundle.Transactions {
+			original := bundle.Transactions[index].Encoded
+			forged := mustSucceed(protocol.DecodeTransaction(original))
+			// A k-of-n transaction has another signature format.
+			if transfer, isTransfer := forged.Operation.(*protocol.Transfer); isTransfer && forged.Multisig == nil {
+				transfer.Receiver = block.Proposer
+				signature := original.Signature()
+				return encodeBundles(parent, block.Proposer, true, prepareBundle(parent, append(forged.AppendSignedBytes(nil), signature[:]...)))
+			}
+		}
 	}
-	original := block.Bundles[0].Transactions[0].Encoded
-	forged := mustSucceed(protocol.DecodeTransaction(original))
-	signature := original.Signature()
-	forged.Operation.(*protocol.Transfer).Receiver = block.Proposer
-	return encodeBundles(parent, block.Proposer, true, prepareBundle(parent, append(forged.AppendSignedBytes(nil), signature[:]...)))
+	return nil
 }
 
 // repeatRelay keeps the trailer, which would be right if the repeated message were ignored.

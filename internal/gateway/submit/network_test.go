@@ -34,6 +34,7 @@ const (
 	honest behavior = iota
 	dropping
 	rejecting
+	overloaded
 	paused
 )
 
@@ -115,6 +116,8 @@ func (v *fakeValidator) SubmitTransactions(
 		switch id := protocol.SignedTransaction(encoded).ID(); {
 		case v.behavior == rejecting:
 			result.Rejection = &proofrelayv1.Rejection{Code: string(protocol.CodeFeeTooLow), Reason: "forged"}
+		case v.behavior == overloaded:
+			result.Rejection = &proofrelayv1.Rejection{Code: string(protocol.CodeOverloaded)}
 		case n.refusals[decoded.Sender()] != "":
 			result.Rejection = &proofrelayv1.Rejection{Code: string(n.refusals[decoded.Sender()])}
 		case v.behavior != dropping && !slices.Contains(n.pooled, id) && !slices.Contains(n.executed, id):

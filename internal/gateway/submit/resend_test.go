@@ -153,8 +153,8 @@ func TestOverloadedValidatorsGetOnlyLightRetries(t *testing.T) {
 		time.Sleep(time.Second)
 		n.refuseAccount0(protocol.CodeOverloaded)
 		n.commitBlock()
-		require.Equal(t, []int{100, 100, 100, 100}, n.requestSizes[:4])
-		require.Equal(t, []int{maxLightWeight}, slices.Compact(n.requestSizes[4:]))
+		require.Equal(t, []int{100, 100, 100, 100, 100}, n.requestSizes[:5])
+		require.Equal(t, []int{maxLightWeight}, slices.Compact(n.requestSizes[5:]))
 	})
 }
 

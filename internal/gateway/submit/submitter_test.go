@@ -163,6 +163,12 @@ func TestOverloadAndSilenceAreRetryable(t *testing.T) {
 	})
 }
 
+func TestOverloadOfLessThanAThirdRefusesNothing(t *testing.T) {
+	runWithNetwork(t, []behavior{overloaded, overloaded}, func(t *testing.T, n *fakeNetwork) {
+		require.Equal(t, oneAccepted, n.submitForCodes(walletAddress, signSend(0)))
+	})
+}
+
 func TestReplaysOfARejectedTransactionDoNotBlockItsSender(t *testing.T) {
 	runWithNetwork(t, nil, func(t *testing.T, n *fakeNetwork) {
 		n.refuseAccount0(protocol.CodeTimeoutPassed)
@@ -245,7 +251,7 @@ func TestOverloadedSenderIsRefusedBeforeVerification(t *testing.T) {
 		n.refuseAccount0(protocol.CodeOverloaded)
 		n.submitForCodes(walletAddress, slices.Repeat([][]byte{signSend(0)}, 2100)...)
 		require.Equal(t, []protocol.Code{protocol.CodeOverloaded, ""}, n.submitForCodes(walletAddress, signSend(0), signSend(1)))
-		require.Equal(t, []int{2100, 2100, 1}, n.listRequestSizes())
+		require.Equal(t, []int{2100, 2100, 2100, 1}, n.listRequestSizes())
 	})
 }
 

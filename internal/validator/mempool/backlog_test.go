@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/proofrelay/proofrelay/internal/validator/mempool/shedding"
 	"github.com/stretchr/testify/require"
 )
 
@@ -72,6 +71,6 @@ func TestUnverifiedRequestsOfOneAddressDoNotFillThePoolForOthers(t *testing.T) {
 	for err == nil {
 		_, err = pool.beginSubmission(new(*request))
 	}
-	require.GreaterOrEqual(t, pool.local.unverifiedWeight, pool.getCapacity(shedding.Level{}))
+	require.GreaterOrEqual(t, pool.local.unverifiedWeight, minCapacity)
 	c.requireAccepted(pool, c.signTransfers(0, 1, 1)...)
 }

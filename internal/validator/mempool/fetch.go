@@ -61,7 +61,7 @@ func (p *Pool) planFetches(now time.Time) map[*origin][]byte {
 	for _, index := range rand.Perm(len(p.origins)) {
 		source := p.origins[index]
 		// Whichever side is behind could misjudge a bundle. It catches up, and the exchange then continues.
-		if source.isFetching || source.inventory.height != p.reservations.state.Height() || !p.hasQuota(source) {
+		if source.isFetching || source.inventory.height != p.reservations.state.Height() || !p.hasQuota(source) || !p.hasPeerRoom(source) {
 			continue
 		}
 		if source.isBacklogFull() {

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
+	"github.com/proofrelay/proofrelay/internal/validator/peer"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -23,6 +24,16 @@ func TestGovernancePassesAnOverloadAndItsBacklog(t *testing.T) {
 	sequence := c.State().GovernanceSequence()
 	c.finalizeBlock(pool.ListCandidates()...)
 	require.Equal(t, sequence+1, c.State().GovernanceSequence())
+}
+
+func TestFullPoolAcceptsTheGovernanceBundleOfAPeer(t *testing.T) {
+	c := newCluster(t, 1, 0)
+	pool := c.pools[0]
+	addPooledWeight(pool, 100_000_000)
+	freeze := c.SignOperation(100, c.Approve(&protocol.Governance{Action: protocol.ActionFreezeClient}))
+	deliverBundle(pool, peer.ID{1}, protocol.EncodeBundle(c.signTransfers(0, 1, 1)))
+	deliverBundle(pool, peer.ID{1}, protocol.EncodeBundle([][]byte{freeze}))
+	require.Equal(t, [][]byte{freeze}, listPooled(pool))
 }
 
 // A gateway forwards these, because each signature is valid, and all its clients share its quota.

@@ -176,7 +176,7 @@ func TestOpenBundleThatEqualsAPeersIsProposedOnce(t *testing.T) {
 func TestFetchWaitsUntilTheBundleCanBePooled(t *testing.T) {
 	for name, addObstacle := range map[string]func(pool *Pool, sign int){
 		"peer is ahead":      func(pool *Pool, sign int) { pool.getOrigin(peer.ID{1}).inventory.height += uint64(sign) },
-		"pool is full":       func(pool *Pool, sign int) { pool.weight += sign * 100_000_000 },
+		"pool is full":       func(pool *Pool, sign int) { addPooledWeight(pool, sign*100_000_000) },
 		"verifier is behind": func(pool *Pool, sign int) { pool.getOrigin(peer.ID{2}).unverifiedWeight += sign * maxUnverifiedWeight },
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -3,8 +3,10 @@ package mempool
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"time"
 
+	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/internal/validator/mempool/shedding"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -13,12 +15,6 @@ const (
 	// version1MaxRate is the highest rate at which 12 seconds of transfers, and a burst of one more
 	// second, fit a block of protocol version 1.
 	version1MaxRate = 115_000
-	// minCapacity is the least capacity for light senders. A request is admitted whole, so at a low rate a few
-	// heavy ones would otherwise fill the pool.
-	minCapacity = 32_768
-	// consensusAllowance is how long after its slot a block may be finalized before a pool that is
-	// filled at the whole rate reaches its capacity.
-	consensusAllowance = 2 * time.Second
 	// maxSendDelay is how long bundles may wait for the network before heavy senders are refused. Light ones
 	// get twice that. A bundle that a full send queue drops would have to be fetched after the slot.
 	maxSendDelay = 150 * time.Millisecond
@@ -28,16 +24,12 @@ const (
 	minRetryDelay = 250 * time.Millisecond
 	// diskSpaceRetryDelay is long, because only an operator can end that limit.
 	diskSpaceRetryDelay = 5 * time.Second
-	// A failed transaction pays no fee. A sender with more than maxSenderFailures in about failureWindow is
-	// therefore admitted only while it is not heavy.
-	maxSenderFailures = 1024
-	failureWindow     = 30 * time.Second
 )
 
 // OverloadError refuses a whole request, or the transactions of one sender in it.
 type OverloadError struct {
 	// Limit names the exhausted resource: "capacity", "rate", "disk", "disk_space", "network", "block_delay",
-	// "signature_backlog", "dissemination", "sender_share", "sender_failures", "invalid_signatures" or "approvals".
+	// "signature_backlog", "dissemination", "sender_share", "sender_failures", "sequence_failures", "invalid_signatures" or "approvals".
 	Limit      string
 	RetryAfter time.Duration
 }
@@ -50,13 +42,18 @@ func (e *OverloadError) Error() string {
 	return fmt.Sprintf("the transaction pool is at its %s limit; retry after %s", e.Limit, e.RetryAfter.Round(time.Millisecond))
 }
 
-// limits are in units of weight, as defined by ledger.BlockLimits.WeighTransaction. Pool.mutex guards them.
+// limits apply to each resource, in the units of ledger.Weights. Pool.mutex guards them.
 type limits struct {
 	// maximumRate is the ledger's. rate is what applies now, and rateName its OverloadError.Limit.
 	maximumRate float64
 	rate        float64
 	rateName    string
-	// peerCapacity bounds the pool for peers' bundles. It is above any honest validator's own capacity.
+	// failedRates is shedding.Rates.Failed, and failures its source.
+	failedRates [ledger.ResourceCount]float64
+	failures    failureHistory
+	// gapFailures has those that failed behind a gap in their account sequences.
+	gapFailures failureHistory
+	// peerCapacity bounds the pool's transactions for peers' bundles. It is above any honest validator's own capacity.
 	peerCapacity int
 	shares       *shedding.Limiter
 	// The delay limits apply only during an overload. The counterparty's blocks deliver this ledger's
@@ -81,24 +78,6 @@ func newLimits() limits {
 	}
 }
 
-// getCapacity returns the weight at which the pool refuses level. Until the slot that is one block at the current
-// rate, because whatever does not fit would wait a further interval. Heavy senders of the lowest fee leave the last sixteenth to the
-// others. Each fee class may exceed the capacity of the one below, because it goes first in the block, and the highest
-// stays below limits.peerCapacity. It requires p.mutex.
-func (p *Pool) getCapacity(level shedding.Level) int {
-	schedule := p.options.Schedule
-	sinceSlot := p.options.Now().Sub(schedule.GetNextSlotTime(p.limits.blocks.commitTime))
-	capacity := int(p.limits.rate * (schedule.BlockInterval + min(max(sinceSlot, 0), consensusAllowance)).Seconds())
-	if level.IsHeavy() && level.FeeClass == 0 {
-		return capacity - capacity/16
-	}
-	capacity = max(capacity, minCapacity)
-	if feeClass := int(level.FeeClass); feeClass > 0 {
-		capacity += capacity * (8 + feeClass) / 64
-	}
-	return capacity
-}
-
 func (p *Pool) getRateLimit() float64 {
 	p.lockAtTip()
 	defer p.mutex.Unlock()
@@ -116,17 +95,25 @@ func (p *Pool) updateRates() {
 	if state.Version() == protocol.Version1 {
 		l.maximumRate = float64(cmp.Or(p.options.MaxRate, version1MaxRate))
 	}
-	l.rate = l.maximumRate
-	l.rateName = "rate"
+	l.rate = math.Inf(1)
 	l.lowerRate("rate", float64(p.options.MaxRate))
-	l.peerCapacity = int(1.5 * max(minCapacity, l.maximumRate*(p.options.Schedule.BlockInterval+consensusAllowance).Seconds()))
 	for _, limit := range l.bandwidths {
 		l.lowerRate(limit.name, limit.getRate(l.maximumRate))
 	}
 	l.lowerRate("block_delay", l.blockDelay.GetLimit())
 	l.lowerRate("block_delay", l.counterpartyDelay.GetLimit())
+	// A failed transaction takes no room in a block, but it does load the machines.
+	spareRate := max(0, l.rate-l.maximumRate)
+	if l.rate >= l.maximumRate {
+		l.rate, l.rateName = l.maximumRate, "rate"
+	}
+	interval := p.options.Schedule.BlockInterval
+	for resource, weight := range l.failures.recent {
+		l.failedRates[resource] = min(float64(weight)/interval.Seconds(), shedding.PriorityShare*l.maximumRate, spareRate)
+	}
+	l.peerCapacity = int(1.5 * max(minCapacity, (l.maximumRate+l.failedRates[ledger.TransactionResource])*(interval+consensusAllowance).Seconds()))
 	l.shares.SetRates(l.now(), shedding.Rates{
-		Maximum: l.maximumRate, Current: l.rate, Burst: l.rate, ValidatorCount: len(state.Validators()),
+		Maximum: l.maximumRate, Current: l.rate, Burst: l.rate, Failed: l.failedRates, ValidatorCount: len(state.Validators()),
 	})
 }
 
@@ -138,31 +125,39 @@ func (l *limits) lowerRate(name string, rate float64) {
 	}
 }
 
-// checkOverload returns the limit that forbids a transaction of level in request, or nil. It requires
+// checkOverload returns the limit that forbids a transaction of level in request, which uses resources, or nil. It requires
 // p.mutex.
-func (p *Pool) checkOverload(request *submission, meter *shedding.Meter, level shedding.Level) *OverloadError {
+func (p *Pool) checkOverload(request *submission, meter *shedding.Meter, level shedding.Level, resources resourceSet) *OverloadError {
 	l := &p.limits
 	if guard := p.options.DiskGuard; guard != nil && guard.RefusesSubmissions() {
 		return newOverloadError("disk_space", diskSpaceRetryDelay)
 	}
-	if delay := meter.GetRetryDelay(level); delay > 0 {
-		l.recordRefusal()
-		return newOverloadError(l.rateName, delay)
-	}
+	now := p.options.Now()
+	var rateDelay, shareDelay time.Duration
+	isFull := p.local.entryCount >= maxOriginBundles
 	// The unverified requests of other addresses do not count, because invalid ones cost nothing.
-	if p.weight+l.clients.weights[request.clientAddress] >= p.getCapacity(level) || p.local.entryCount >= maxOriginBundles {
-		l.recordRefusal()
-		now := p.options.Now()
-		return newOverloadError("capacity", p.options.Schedule.GetNextSlotTime(now).Sub(now))
+	unverifiedWeight := l.clients.weights[request.clientAddress]
+	duration := p.getCapacityDuration(now)
+	for resource, isUsed := range resources {
+		if isUsed {
+			rateDelay = max(rateDelay, meter.GetRetryDelay(level, resource))
+			shareDelay = max(shareDelay, meter.GetShareDelay(level, resource))
+			isFull = isFull || p.usage.getRoom(l.getCapacity(resource, duration), level, resource) <= unverifiedWeight
+		}
 	}
-	if request.sendDelay > 2*maxSendDelay || (level.IsHeavy() && request.sendDelay > maxSendDelay) {
+	switch {
+	case rateDelay > 0:
+		l.recordRefusal()
+		return newOverloadError(l.rateName, rateDelay)
+	case isFull:
+		l.recordRefusal()
+		return newOverloadError("capacity", p.options.Schedule.GetNextSlotTime(now).Sub(now))
+	case request.sendDelay > 2*maxSendDelay || (level.IsHeavy() && request.sendDelay > maxSendDelay):
 		l.recordRefusal()
 		return newOverloadError("dissemination", 0)
-	}
-	if delay := meter.GetShareDelay(level); delay > 0 {
-		return newOverloadError("sender_share", delay)
-	}
-	if level.IsHeavy() && request.isBacklogNearlyFull {
+	case shareDelay > 0:
+		return newOverloadError("sender_share", shareDelay)
+	case level.IsHeavy() && request.isBacklogNearlyFull:
 		return newOverloadError("signature_backlog", 0)
 	}
 	return nil

@@ -8,17 +8,41 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// A proposer orders whole bundles (order.go), so a validator keeps one open bundle per fee class, and a second one per
-// class for the replacements of pooled payments. All of them are sealed together, the higher classes first. A
-// transaction with an account sequence joins no higher class than its predecessor has. A bundle therefore never depends
-// on one of a lower class or on a later one, and no sender can lower the rank of other senders' transactions.
+// A proposer orders whole bundles (order.go), so a validator keeps one open bundle per fee class and bundleKind. All of them
+// are sealed together, the higher classes first. A transaction with an account sequence joins no higher class than its
+// predecessor has. A bundle therefore never depends on one of a lower class or on a later one, and no sender can lower the
+// rank of other senders' transactions.
 
 const feeClassCount = int(protocol.MaxFeeClass) + 1
+
+// bundleKind separates the common transactions from those that need a scarcer resource. A proposer that has used one up must
+// repack each bundle that needs it, and the voters must then fetch and verify that bundle's other transactions again.
+type bundleKind int
+
+const (
+	plainBundle bundleKind = iota
+	paymentIDBundle
+	// generalBundle also has all transactions with an account sequence, which keeps them in order.
+	generalBundle
+	bundleKindCount
+)
+
+func selectBundleKind(transaction *ledger.Transaction, weights ledger.Weights) bundleKind {
+	weights[ledger.TransactionResource], weights[ledger.PaymentIDResource] = 0, 0
+	switch {
+	case weights != ledger.Weights{} || transaction.AccountSequence() != nil:
+		return generalBundle
+	case transaction.PaymentKey() != nil:
+		return paymentIDBundle
+	default:
+		return plainBundle
+	}
+}
 
 // openBundles collects accepted transactions until they are sealed. Pool.mutex guards it.
 type openBundles struct {
 	// entries is in the order of sealing. An unused one is nil.
-	entries [2 * feeClassCount]*entry
+	entries [feeClassCount * int(bundleKindCount)]*entry
 	// These are totals over entries.
 	transactionCount, byteCount, weight int
 }
@@ -30,25 +54,14 @@ func (o *openBundles) listEntries() []*entry {
 
 // The methods below require p.mutex.
 
-// selectOpenEntry returns the open entry for transaction.
-func (p *Pool) selectOpenEntry(transaction *ledger.Transaction) *entry {
+// selectOpenEntry returns the open entry for transaction, which has weights.
+func (p *Pool) selectOpenEntry(transaction *ledger.Transaction, weights ledger.Weights) *entry {
 	feeClass := p.reservations.getEffectiveFeeClass(transaction)
-	index := int(protocol.MaxFeeClass - feeClass)
-	if p.reservations.findPayment(transaction) != nil {
-		index += feeClassCount
-	}
+	index := int(protocol.MaxFeeClass-feeClass)*int(bundleKindCount) + int(selectBundleKind(transaction, weights))
 	if p.open.entries[index] == nil {
 		p.open.entries[index] = &entry{origin: p.local, feeClass: feeClass}
 	}
 	return p.open.entries[index]
-}
-
-// replacesOpenReplacement reports whether transaction could join a bundle behind the replacement that it must precede.
-// That needs a block between the two, so it seals the open bundles at most once per block.
-func (p *Pool) replacesOpenReplacement(transaction *ledger.Transaction) bool {
-	reserved := p.reservations.findPayment(transaction)
-	return reserved != nil && reserved.checkReplacement(transaction) == nil &&
-		slices.Contains(p.open.entries[feeClassCount:], p.reservations.findHolder(reserved.latest.ID))
 }
 
 // getEffectiveFeeClass returns the fee class of transaction, or that of its pooled predecessor if that is lower.

@@ -4,25 +4,35 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/internal/validator/mempool/shedding"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// The order of a proposal's candidates matters when they exceed a block, and when two of them have one payment ID. It
+// The order of a proposal's candidates matters when they exceed a resource of a block. It
 // is pool policy: no validator judges another's order, so it cannot cost a proposer its round.
 //
 //  1. The fair order takes one bundle of each origin per round, so that no origin can crowd the others out.
 //  2. The fee order sorts that by fee class. A bundle has the lowest class of its transactions, so a high fee carries
 //     no low one along, also not in the mixed bundle of an earlier release or of a faulty peer.
-//  3. The two are merged by weight. The fee order supplies shedding.PriorityShare of any prefix, and the fair order the
+//  3. The two are merged by their use of the binding resource. The fee order supplies shedding.PriorityShare of any prefix, and the fair order the
 //     rest, so the minimum fee progresses under any demand.
-//  4. A bundle with a cancel or a speed-up moves in front of the bundle with the payment that it replaces.
 //
 // In each step a governance operation comes first, and an entry follows its predecessors.
 
 // sortCandidates returns the entries in the order of a proposal. It requires p.mutex.
 func (p *Pool) sortCandidates() []*entry {
-	return p.promoteReplacements(mergeByFee(p.sortFairly()))
+	return mergeByFee(p.sortFairly(), p.findBindingResource())
+}
+
+// findBindingResource returns the resource that all transactions share if the pool exceeds a block of it, and otherwise the
+// most used one. It requires p.mutex.
+func (p *Pool) findBindingResource() int {
+	total := p.usage.total[:]
+	if p.reservations == nil || total[ledger.TransactionResource] > p.reservations.limits.MaxTransactions {
+		return ledger.TransactionResource
+	}
+	return slices.Index(total, slices.Max(total))
 }
 
 // sortFairly requires p.mutex.
@@ -53,7 +63,7 @@ func (e *entry) getRank() protocol.FeeClass {
 }
 
 // mergeByFee merges fairOrder with its fee order.
-func mergeByFee(fairOrder []*entry) []*entry {
+func mergeByFee(fairOrder []*entry, resource int) []*entry {
 	compareRanks := func(left, right *entry) int { return cmp.Compare(right.getRank(), left.getRank()) }
 	if slices.IsSortedFunc(fairOrder, compareRanks) {
 		return fairOrder
@@ -68,7 +78,7 @@ func mergeByFee(fairOrder []*entry) []*entry {
 		next := (*order)[0]
 		isMerged[next] = true
 		merged = append(merged, next)
-		return next.weight
+		return next.reserved[resource]
 	}
 	var priorityWeight, fairWeight int
 	for len(merged) < cap(merged) {
@@ -81,68 +91,43 @@ func mergeByFee(fairOrder []*entry) []*entry {
 	return merged
 }
 
-// listReplacements returns the entries that must precede replaced, because they cancel or speed up its payments.
-// While the ledger is congested, one of a lower fee class does not. A sender could otherwise take the capacity of a high
-// fee, and then pay only for a cheap cancel. It requires p.mutex.
-func (p *Pool) listReplacements(replaced *entry) (replacements []*entry) {
-	for _, replacement := range replaced.replacements {
-		isPooled := replacement.bundle != nil && p.entries[replacement.bundle.Reference.Digest] == replacement
-		if isPooled && len(replacement.predecessors) == 0 && (replacement.feeClass >= replaced.feeClass || p.getAdmittedFeeClass() == 0) {
-			replacements = append(replacements, replacement)
-		}
-	}
-	return replacements
-}
-
-// promoteReplacements requires p.mutex.
-func (p *Pool) promoteReplacements(entries []*entry) []*entry {
-	if !slices.ContainsFunc(entries, func(pooled *entry) bool { return len(pooled.replacements) > 0 }) {
-		return entries
-	}
-	ordered := make([]*entry, 0, len(entries))
-	isVisited := make(map[*entry]bool, len(entries))
-	var visitEntry func(*entry)
-	visitEntry = func(visited *entry) {
-		if isVisited[visited] {
-			return
-		}
-		isVisited[visited] = true
-		for _, replacement := range p.listReplacements(visited) {
-			visitEntry(replacement)
-		}
-		ordered = append(ordered, visited)
-	}
-	for _, pooled := range entries {
-		visitEntry(pooled)
-	}
-	return ordered
-}
-
-// IsDraftOvertaken reports whether a proposal that begins with the bundles of isDrafted, by digest, would execute a
-// payment before its replacement, or leave out a bundle in favor of a lower fee class.
+// IsDraftOvertaken reports whether a proposal that begins with the bundles of isDrafted, by digest, would leave out a bundle
+// in favor of a lower fee class.
 func (p *Pool) IsDraftOvertaken(isDrafted map[protocol.Hash]bool) bool {
 	p.lockAtTip()
 	defer p.mutex.Unlock()
-	isLate := func(pooled *entry) bool { return !isDrafted[pooled.bundle.Reference.Digest] }
-	draftedWeight := 0
-	lowestDraftedClass := protocol.MaxFeeClass
-	for _, pooled := range p.queue {
-		if isLate(pooled) {
-			continue
-		}
-		if slices.ContainsFunc(p.listReplacements(pooled), isLate) {
-			return true
-		}
-		draftedWeight += pooled.weight - pooled.loserWeight
-		lowestDraftedClass = min(lowestDraftedClass, pooled.feeClass)
-	}
-	if p.weight <= p.reservations.limits.MaxTransactions {
+	blockWeight := p.reservations.limits.MaxTransactions
+	if slices.Max(p.usage.total[:]) <= blockWeight {
 		return false
 	}
-	for _, pooled := range p.listNextBlock() {
-		if isLate(pooled) {
-			draftedWeight += pooled.weight - pooled.loserWeight
-			if draftedWeight > p.reservations.limits.MaxTransactions && pooled.feeClass > lowestDraftedClass {
+	candidates := p.sortCandidates()
+	for resource, total := range p.usage.total {
+		if total > blockWeight && isOvertakenIn(resource, blockWeight, candidates, isDrafted) {
+			return true
+		}
+	}
+	return false
+}
+
+// isOvertakenIn is IsDraftOvertaken for one resource, of which a block holds blockWeight.
+func isOvertakenIn(resource, blockWeight int, candidates []*entry, isDrafted map[protocol.Hash]bool) bool {
+	draftedWeight := 0
+	lowestDraftedClass := protocol.MaxFeeClass
+	for _, pooled := range candidates {
+		if weight := pooled.reserved[resource]; weight > 0 && isDrafted[pooled.bundle.Reference.Digest] {
+			draftedWeight += weight
+			lowestDraftedClass = min(lowestDraftedClass, pooled.feeClass)
+		}
+	}
+	remainingWeight := blockWeight
+	for _, pooled := range candidates {
+		if remainingWeight <= 0 {
+			break
+		}
+		weight := pooled.reserved[resource]
+		remainingWeight -= weight
+		if weight > 0 && !isDrafted[pooled.bundle.Reference.Digest] {
+			if draftedWeight += weight; draftedWeight > blockWeight && pooled.feeClass > lowestDraftedClass {
 				return true
 			}
 		}
@@ -150,47 +135,31 @@ func (p *Pool) IsDraftOvertaken(isDrafted map[protocol.Hash]bool) bool {
 	return false
 }
 
-// listNextBlock returns the candidates that fit one block. It requires p.mutex.
-func (p *Pool) listNextBlock() []*entry {
-	candidates := p.sortCandidates()
-	remainingWeight := p.reservations.limits.MaxTransactions
-	for index, pooled := range candidates {
-		if remainingWeight -= pooled.weight - pooled.loserWeight; remainingWeight < 0 {
-			return candidates[:index]
-		}
-	}
-	return candidates
-}
-
 // EstimateFeeClass returns the lowest fee class that, at the latest flush, the rate limit admitted without delay and no
 // backlog kept out of the next block. It takes no lock.
 func (p *Pool) EstimateFeeClass() protocol.FeeClass { return protocol.FeeClass(p.feeEstimate.Load()) }
 
-// computeFeeEstimate requires p.mutex.
+// computeFeeEstimate is for a payment with an ID. The scarcer resources must not raise what everybody pays. It requires p.mutex.
 func (p *Pool) computeFeeEstimate() protocol.FeeClass {
 	if p.reservations == nil {
 		return 0
 	}
-	estimate := p.getAdmittedFeeClass()
+	return max(p.estimateFeeClassOf(ledger.TransactionResource), p.estimateFeeClassOf(ledger.PaymentIDResource))
+}
+
+// estimateFeeClassOf requires p.mutex.
+func (p *Pool) estimateFeeClassOf(resource int) protocol.FeeClass {
+	estimate := p.limits.shares.FindUncongestedFeeClass(p.limits.now(), resource)
 	blockWeight := p.reservations.limits.MaxTransactions
-	if p.weight <= blockWeight {
+	if p.usage.total[resource] <= blockWeight {
 		return estimate
-	}
-	var weights [feeClassCount]int
-	for _, pooled := range p.queue {
-		weights[pooled.feeClass] += pooled.weight - pooled.loserWeight
 	}
 	// The result is above the highest class that, with the classes above it, fills the fee order's share.
 	remainingWeight := int(shedding.PriorityShare * float64(blockWeight))
 	for class := protocol.MaxFeeClass; class >= estimate; class-- {
-		if remainingWeight -= weights[class]; remainingWeight <= 0 {
+		if remainingWeight -= p.usage.byFeeClass[class][resource]; remainingWeight <= 0 {
 			return min(class+1, protocol.MaxFeeClass)
 		}
 	}
 	return estimate
-}
-
-// getAdmittedFeeClass requires p.mutex.
-func (p *Pool) getAdmittedFeeClass() protocol.FeeClass {
-	return p.limits.shares.FindUncongestedFeeClass(p.limits.now())
 }

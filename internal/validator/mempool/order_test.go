@@ -129,71 +129,16 @@ func TestFullPoolAdmitsAHigherFee(t *testing.T) {
 	c := newCluster(t, 1, 0)
 	pool := stopClock(c.pools[0])
 	c.finalizeBlock()
-	pool.lockAtTip()
-	pool.weight = pool.limits.peerCapacity * 2 / 3
-	pool.mutex.Unlock()
+	addPooledWeight(pool, int(pool.getRateLimit()*(pool.options.Schedule.BlockInterval+consensusAllowance).Seconds()))
 	pool.options.Now = func() time.Time { return pool.options.Schedule.GetSlotTime(9) }
 	c.requireRefused(pool, "capacity", c.signWithFee(0, 1, 1)...)
 	c.requireAccepted(pool, c.signWithFee(0, 1, 2)...)
 }
 
-func TestReplacementOvertakesItsPayment(t *testing.T) {
-	type delivery func(c *cluster, transaction []byte)
-	submitLocally := func(c *cluster, transaction []byte) { c.requireAccepted(c.pools[0], transaction) }
-	receiveFromPeer := func(c *cluster, transaction []byte) {
-		deliverBundle(c.pools[0], peer.ID{1}, protocol.EncodeBundle([][]byte{transaction}))
-	}
-	for name, deliveries := range map[string][2]delivery{
-		"one validator": {submitLocally, submitLocally}, "one peer": {receiveFromPeer, receiveFromPeer},
-		"validator and peer": {submitLocally, receiveFromPeer}, "peer and validator": {receiveFromPeer, submitLocally},
-	} {
-		for _, isCancel := range []bool{false, true} {
-			c := newCluster(t, 1, 0)
-			replacement := c.signPayment("17", 5, 101)
-			if isCancel {
-				replacement = c.SignPayment(0, "17", c.BuildCancel())
-			}
-			deliveries[0](c, c.signPayment("17", 5, 100))
-			deliveries[1](c, replacement)
-			require.Equal(t, replacement, listPooled(c.pools[0])[0], name)
-			c.finalizeBlock()
-			require.Equal(t, replacement, listPooled(c.pools[0])[0], "%s, after a block", name)
-		}
-	}
-}
-
-func TestCancelOvertakesAPaymentThatArrivesAfterIt(t *testing.T) {
-	c := newCluster(t, 1, 0)
-	pool := c.pools[0]
-	cancel := c.SignPayment(0, "17", c.BuildCancel())
-	c.deliverWithFee(pool, 1, 1)
-	deliverBundle(pool, peer.ID{1}, protocol.EncodeBundle([][]byte{cancel}))
-	deliverBundle(pool, peer.ID{2}, protocol.EncodeBundle([][]byte{c.signPayment("17", 5, 0)}))
-	require.Equal(t, [][]byte{cancel}, listPooled(pool)[10:11])
-}
-
-func TestCheaperCancelDoesNotOvertakeInACongestedLedger(t *testing.T) {
+func TestDraftIsOvertakenByAHigherFeeThatDoesNotFit(t *testing.T) {
 	c, pool := newSmallCluster(t)
-	payment := c.signPayment("17", 5, 100)
-	c.requireAccepted(pool, payment, c.SignPayment(0, "17", c.BuildCancel()))
-	chargeLightSenders(pool, 200)
-	require.Equal(t, payment, listPooled(pool)[0])
-}
-
-func TestDraftIsOvertakenByAReplacementOrByAHigherFeeThatDoesNotFit(t *testing.T) {
-	c, pool := newSmallCluster(t)
-	c.requireAccepted(pool, c.signPayment("17", 5, 0))
-	drafted := listDigests(pool.ListCandidates())
-	c.requireAccepted(pool, c.signPayment("18", 5, 0))
-	pool.flushBundles()
-	require.False(t, pool.IsDraftOvertaken(drafted))
-	c.requireAccepted(pool, c.SignPayment(0, "17", c.BuildCancel()))
-	pool.flushBundles()
-	require.True(t, pool.IsDraftOvertaken(drafted))
-
-	c, pool = newSmallCluster(t)
 	c.deliverWithFee(pool, 30, 1)
-	drafted = listDigests(pool.ListCandidates()[:15])
+	drafted := listDigests(pool.ListCandidates()[:15])
 	c.deliverWithFee(pool, 3, 10)
 	require.False(t, pool.IsDraftOvertaken(drafted))
 	c.deliverWithFee(pool, 3, 10)

@@ -49,7 +49,7 @@ func TestOverspendingSenderCostsItsValidatorNoOtherTransaction(t *testing.T) {
 	require.EqualValues(t, 1+len(overspent)+len(honest), pool.options.Verifier.VerifiedCount())
 	require.Equal(t, 1+len(honest), c.finalizeBlock(pool.ListCandidates()...).Counts.Transactions)
 	require.Empty(t, pool.ListCandidates())
-	require.Zero(t, pool.weight)
+	require.Zero(t, pool.usage)
 }
 
 func TestSenderWhoseTransactionsFailIsThrottledAlone(t *testing.T) {

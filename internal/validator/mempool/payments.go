@@ -1,8 +1,6 @@
 package mempool
 
 import (
-	"slices"
-
 	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -12,7 +10,7 @@ import (
 // three ways:
 //
 //   - A cancel or a higher fee is a replacement. One per block is pooled beside the first, and reserves only the funds
-//     that it needs beyond that. A proposal has it in front of the first (order.go).
+//     that it needs beyond that. A proposal executes it instead of the first (replacements.go).
 //   - A client's other transactions are refused with protocol.CodePaymentIDPending before any signature is verified.
 //   - In a peer's bundle they stay without a reservation, like a duplicate. Two honest payers cause one such loser, so
 //     only further ones are charged to the sender.
@@ -72,23 +70,6 @@ func (r *reservations) reservePayment(transaction *ledger.Transaction, cost prot
 	}
 	payment.latest = *transaction
 	payment.cost = cost
-}
-
-// recordReplacement orders the entry holder, which has transaction, against the entry with the reserved transaction of
-// the same payment ID. Two validators can receive a payment and its cancel in different orders, so either may be the
-// replacement.
-func (r *reservations) recordReplacement(holder *entry, transaction *ledger.Transaction, reserved *reservedPayment) {
-	replaced, replacement := r.findHolder(reserved.latest.ID), holder
-	switch isCancelled := reserved.latest.Kind == protocol.OperationCancelPayment && transaction.Kind != protocol.OperationCancelPayment; {
-	case transaction.CanReplace(&reserved.latest) && !isCancelled:
-	case reserved.latest.CanReplace(transaction):
-		replaced, replacement = replacement, replaced
-	default:
-		return
-	}
-	if replaced != replacement && !slices.Contains(replaced.replacements, replacement) {
-		replaced.replacements = append(replaced.replacements, replacement)
-	}
 }
 
 // recordLoser charges the sender of a verified transaction that lost its payment ID, unless it is the first to do so.

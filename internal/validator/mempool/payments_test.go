@@ -40,7 +40,7 @@ func TestPoolAdmitsOneReplacementOfAPaymentPerBlock(t *testing.T) {
 	cancel := c.SignPayment(0, "17", c.BuildCancel())
 	require.Equal(t, []protocol.Code{pending, ""}, c.submit(pool, c.signPayment("17", 5, 1), cancel))
 
-	require.Len(t, c.finalizeBlock(pool.ListCandidates()...).PaymentRecords, 2)
+	require.Len(t, c.finalizeProposal(pool).PaymentRecords, 2)
 	require.Equal(t, []protocol.Code{"", protocol.CodePaymentIDUsed}, c.submit(pool, cancel, first))
 	require.Zero(t, getSenderFailures(pool))
 }
@@ -119,23 +119,23 @@ func TestLosersOfARaceUseNoCapacity(t *testing.T) {
 		}
 		return bundled
 	}
-	// A block holds a weight of 1,000. The 300 payments weigh 600, and the 200 losers would weigh 400.
+	// A block holds 1,000 transactions. The 200 losers beside the 300 payments would leave no room for the second request.
 	first := signPayments(0)
 	deliverBundle(pool, peer.ID{1}, protocol.EncodeBundle(first))
 	deliverBundle(pool, peer.ID{2}, protocol.EncodeBundle(signPayments(100)))
 	deliverBundle(pool, peer.ID{3}, protocol.EncodeBundle(first[:100]))
-	for range 2 {
+	for _, count := range []int{440, 260} {
 		now = now.Add(time.Minute)
-		c.requireAccepted(pool, c.signTransfers(1, 300, 1)...)
+		c.requireAccepted(pool, c.signTransfers(1, count, 1)...)
 		pool.flushBundles()
 		c.finalizeBlock() // The next iteration uses rebuilt reservations.
 	}
 	now = now.Add(time.Minute)
 	c.requireRefused(pool, "capacity", c.signTransfers(1, 300, 1)...)
 
-	require.Equal(t, 900, c.finalizeBlock(pool.ListCandidates()...).Counts.Transactions)
+	require.Equal(t, 1000, c.finalizeBlock(pool.ListCandidates()...).Counts.Transactions)
 	require.Empty(t, pool.ListCandidates())
-	require.Zero(t, pool.weight)
+	require.Zero(t, pool.usage)
 }
 
 // A validator of the previous release cannot decode such a bundle, and bans the peer from which it has fetched one.

@@ -94,6 +94,7 @@ func (p *Pool) screenTransactions(request *submission) {
 	meter := p.limits.shares.MeterRequest(now, request.clientAddress)
 	refusedSenders := p.findRefusedSenders(request, &meter)
 	refusedGroups := p.findRefusedGroups(request, &meter)
+	p.refuseVoidableGroups(request, &meter, refusedGroups)
 	signatureCount := 0
 	request.filterTransactions(func(transaction *ledger.Transaction, result *Result) bool {
 		overload := refusedSenders[transaction.Sender]
@@ -111,20 +112,28 @@ func (p *Pool) screenTransactions(request *submission) {
 }
 
 // senderGroup is the transactions of one sender in a request that are admitted or refused together: those with an account
-// sequence, of which a part could leave a gap, or else those of one fee class. A gateway's request can have transactions
-// of one sender from several clients, and a low fee must not cause the refusal of a high one.
+// sequence, of which a part could leave a gap, or else those of one fee class that use the same resources. A gateway's request
+// can have transactions of one sender from several clients, and one must not cause the refusal of another.
 type senderGroup struct {
 	sender      protocol.Address
 	isSequenced bool
-	// feeClass is 0 if isSequenced.
-	feeClass protocol.FeeClass
+	// groupDemand is zero if isSequenced.
+	groupDemand
+}
+
+// groupDemand is the lowest fee class of a group's transactions, and the resources that any of them uses.
+type groupDemand struct {
+	feeClass  protocol.FeeClass
+	resources resourceSet
 }
 
 func (p *Pool) findGroup(transaction *ledger.Transaction) senderGroup {
 	if transaction.AccountSequence() != nil {
 		return senderGroup{sender: transaction.Sender, isSequenced: true}
 	}
-	return senderGroup{sender: transaction.Sender, feeClass: p.reservations.state.GetFeeClass(transaction)}
+	demand := groupDemand{feeClass: p.reservations.state.GetFeeClass(transaction)}
+	demand.resources.addUsed(p.reservations.limits.WeighResources(transaction))
+	return senderGroup{sender: transaction.Sender, groupDemand: demand}
 }
 
 // findRefusedSenders returns the senders whose transactions are likely to fail, or have too many approvals.
@@ -148,34 +157,32 @@ func (p *Pool) findRefusedSenders(request *submission, meter *shedding.Meter) ma
 	return refusals
 }
 
-// findRefusedGroups returns the groups that an overload refuses. Each has the lowest fee class of its transactions, and
-// the weight of all of its sender's.
+// findRefusedGroups returns the groups that an overload refuses. Each has the weight of all of its sender's transactions.
 func (p *Pool) findRefusedGroups(request *submission, meter *shedding.Meter) map[senderGroup]*OverloadError {
-	if p.checkOverload(request, meter, meter.GetLevel(math.MaxInt, 0)) == nil {
-		return nil
+	refusals := make(map[senderGroup]*OverloadError)
+	if p.checkOverload(request, meter, meter.GetLevel(math.MaxInt, 0), request.resources) == nil {
+		return refusals
 	}
 	weights := make(map[protocol.Address]int)
-	feeClasses := make(map[senderGroup]protocol.FeeClass)
+	demands := make(map[senderGroup]groupDemand)
 	for index := range request.transactions {
 		// Governance has limits of its own, on approvals and on pooled operations, which customers cannot use up.
 		if transaction := &request.transactions[index]; transaction.Kind != protocol.OperationGovernance {
 			weights[transaction.Sender] += p.reservations.limits.WeighTransaction(transaction)
 			group, feeClass := p.findGroup(transaction), p.reservations.getEffectiveFeeClass(transaction)
-			if earlier, isRepeated := feeClasses[group]; !isRepeated || feeClass < earlier {
-				feeClasses[group] = feeClass
+			demand, isRepeated := demands[group]
+			if !isRepeated || feeClass < demand.feeClass {
+				demand.feeClass = feeClass
 			}
+			demand.resources.addUsed(p.reservations.limits.WeighResources(transaction))
+			demands[group] = demand
 		}
 	}
-	refusals := make(map[senderGroup]*OverloadError)
-	for group, feeClass := range feeClasses {
-		level := meter.GetLevel(meter.GetSenderWeight(group.sender)+weights[group.sender], feeClass)
-		if overload := p.checkOverload(request, meter, level); overload != nil {
+	for group, demand := range demands {
+		level := meter.GetLevel(meter.GetSenderWeight(group.sender)+weights[group.sender], demand.feeClass)
+		if overload := p.checkOverload(request, meter, level, demand.resources); overload != nil {
 			refusals[group] = overload
 		}
 	}
 	return refusals
-}
-
-func (p *Pool) isLikelyToFail(sender protocol.Address) bool {
-	return p.reservations.contested[sender] || p.limits.senderFailures.GetWeight(sender) > maxSenderFailures
 }

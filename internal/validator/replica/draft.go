@@ -34,7 +34,7 @@ type draft struct {
 	// includedCount counts the bundles of the block, and transactionCount their transactions.
 	includedCount    int
 	transactionCount int
-	// isOvertaken is set once a candidate had to precede one of consumed.
+	// isOvertaken is set once a candidate with a higher fee had to precede one of consumed.
 	isOvertaken bool
 }
 
@@ -92,18 +92,22 @@ func (s *draftSlot) openDraft(parent *ledger.State) *draft {
 	return s.current
 }
 
-// checkDraft is openDraft after a comparison with mempool. If canRestart is set, it replaces an overtaken draft by an
+// checkDraft is openDraft with the replacements of mempool. If canRestart is set, it replaces an overtaken draft by an
 // empty one. It requires s.mutex.
 func (s *draftSlot) checkDraft(parent *ledger.State, mempool Mempool, canRestart bool) *draft {
+	replacements := mempool.ListReplacements()
 	current := s.openDraft(parent)
+	current.builder.SetReplacements(replacements)
 	if len(current.consumed) == 0 || current.transactionCount > maxRestartedTransactions {
 		return current
 	}
 	current.isOvertaken = current.isOvertaken || mempool.IsDraftOvertaken(current.consumed)
-	if current.isOvertaken && canRestart {
+	if canRestart && (current.isOvertaken || current.builder.HasExecutedReplaced()) {
 		s.current = nil
+		current = s.openDraft(parent)
+		current.builder.SetReplacements(replacements)
 	}
-	return s.openDraft(parent)
+	return current
 }
 
 // takeDraft ends the drafting on top of parent, and gives the result to the caller.

@@ -27,23 +27,20 @@ import (
 // draftFixture has two replicas, whose background steps the test runs by itself. It is their mempool.
 type draftFixture struct {
 	*ledgertest.Ledger
-	t        *testing.T
-	proposer *Replica
-	follower *Replica
-	pooled   []*ledger.Bundle
-	// isOvertaken is the result of the next call of IsDraftOvertaken.
-	isOvertaken bool
-	relayPool   fixedRelayPool
-	verifier    *batchverify.Verifier
+	t            *testing.T
+	proposer     *Replica
+	follower     *Replica
+	pooled       []*ledger.Bundle
+	replacements []*ledger.Transaction
+	relayPool    fixedRelayPool
+	verifier     *batchverify.Verifier
 }
 
 func (f *draftFixture) ListCandidates() []*ledger.Bundle            { return slices.Clone(f.pooled) }
 func (*draftFixture) RemoveFinalized(*ledger.Block, *ledger.Result) {}
 
-func (f *draftFixture) IsDraftOvertaken(map[protocol.Hash]bool) (isOvertaken bool) {
-	isOvertaken, f.isOvertaken = f.isOvertaken, false
-	return isOvertaken
-}
+func (f *draftFixture) ListReplacements() []*ledger.Transaction    { return f.replacements }
+func (*draftFixture) IsDraftOvertaken(map[protocol.Hash]bool) bool { return false }
 
 type fixedRelayPool struct{ relays []*ledger.Relay }
 
@@ -137,7 +134,9 @@ func TestCancelOvertakesADraftedPayment(t *testing.T) {
 			if arrival := arrivals[step]; arrival != nil {
 				f.pooled = slices.Insert(f.pooled, 0, f.BuildBundle(arrival, f.SignOperation(1, f.BuildTransfer(1))))
 				f.proposer.options.Bodies.AddBundle(f.pooled[0])
-				f.isOvertaken = step > 0
+				if step > 0 {
+					f.replacements = []*ledger.Transaction{&f.pooled[0].Transactions[0]}
+				}
 			}
 			if step < 3 {
 				f.runDraftStep(step == 2)

@@ -47,7 +47,9 @@ const BlockSyncWindow = 10 * time.Minute
 // Mempool supplies the bundles of a proposal.
 type Mempool interface {
 	ListCandidates() []*ledger.Bundle
-	// IsDraftOvertaken reports whether a candidate must precede one of the bundles in isDrafted, which has digests.
+	// ListReplacements returns the argument of ledger.ProposalBuilder.SetReplacements.
+	ListReplacements() []*ledger.Transaction
+	// IsDraftOvertaken reports whether the bundles in isDrafted, which has digests, leave no room for a higher fee.
 	IsDraftOvertaken(isDrafted map[protocol.Hash]bool) bool
 	RemoveFinalized(block *ledger.Block, result *ledger.Result)
 }

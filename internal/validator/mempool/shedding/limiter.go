@@ -9,6 +9,11 @@
 // is charged only for that class and the higher ones. Up to that share of the rate, those transactions count as the
 // lightest level, so they displace all others. The rest of the rate is shared by level alone, whatever the fees are.
 //
+// Each resource of a block has its own buckets, and a transaction needs only those of the resources that it uses.
+//
+// Whether a transaction will pay its fee is unknown at its admission. The rate of those that failed is therefore given out
+// again: to all levels, and as a priority only to the lightest senders, for whom one paid fee can void the fewest others.
+//
 // Each validator charges its peers' bundles too, so the rate holds for the ledger without coordination.
 // The package has no clock, and nothing in it is safe for concurrent use.
 package shedding
@@ -19,6 +24,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -46,6 +52,8 @@ type Rates struct {
 	// Maximum is the ledger's parameter, and Current the rate per second that applies now.
 	Maximum, Current float64
 	Burst            float64
+	// Failed is the rate of each resource that is admitted beyond Current, in place of failed transactions.
+	Failed [ledger.ResourceCount]float64
 	// ValidatorCount is the number of validators that share the rate.
 	ValidatorCount int
 }
@@ -84,13 +92,19 @@ type Limiter struct {
 	senders        *Sketch[protocol.Address]
 	addresses      *Sketch[netip.Addr]
 	dominantWeight int
+	resources      [ledger.ResourceCount]resourceTokens
+}
+
+// resourceTokens is the buckets of one resource.
+type resourceTokens struct {
 	// ledgerTokens are charged for what all validators admit. localTokens are this validator's equal
 	// share of the rate, which its peers cannot take.
 	ledgerTokens   [levelCount]Bucket
 	localTokens    [levelCount]Bucket
 	dominantTokens classBuckets
-	// feeTokens is unused for class 0. displacementTokens bounds what the other classes charge to the lightest level.
-	feeTokens          classBuckets
+	// feeTokens is unused for class 0. lightFeeTokens, which the lightest senders use, is charged alike and also has Rates.Failed.
+	feeTokens, lightFeeTokens classBuckets
+	// displacementTokens bounds what the classes above 0 charge to the lightest level.
 	displacementTokens Bucket
 }
 
@@ -101,28 +115,36 @@ func NewLimiter() *Limiter {
 
 // SetRates applies rates from now on.
 func (l *Limiter) SetRates(now time.Time, rates Rates) {
-	validatorCount := float64(rates.ValidatorCount)
-	for index := range levelCount {
-		l.ledgerTokens[index].SetRate(now, rates.Current, rates.Burst)
-		l.localTokens[index].SetRate(now, rates.Current/validatorCount, rates.Burst/validatorCount)
+	for resource := range l.resources {
+		l.resources[resource].setRates(now, rates, rates.Failed[resource])
 	}
-	for class := range l.feeTokens {
-		l.dominantTokens[class].SetRate(now, rates.Maximum/dominantShareDivisor, rates.Burst)
-		l.feeTokens[class].SetRate(now, PriorityShare*rates.Current, PriorityShare*rates.Burst)
-	}
-	l.displacementTokens.SetRate(now, PriorityShare*rates.Current, PriorityShare*rates.Burst)
 	// At any rate, one plain transaction does not make its sender dominant.
 	l.dominantWeight = max(1, int(rates.Maximum*usageWindow.Seconds()/dominantSenderDivisor))
 }
 
-// FindUncongestedFeeClass returns the lowest fee class whose rate is not used up for a light sender behind a gateway.
-// A bucket under more demand than its rate stays near empty, and any other near full.
-func (l *Limiter) FindUncongestedFeeClass(now time.Time) protocol.FeeClass {
-	if l.ledgerTokens[Level{addressClass: addressClassCount - 1}.getIndex()].IsHalfFull(now) {
+func (t *resourceTokens) setRates(now time.Time, rates Rates, failedRate float64) {
+	validatorCount := float64(rates.ValidatorCount)
+	for index := range levelCount {
+		t.ledgerTokens[index].SetRate(now, rates.Current+failedRate, rates.Burst)
+		t.localTokens[index].SetRate(now, (rates.Current+failedRate)/validatorCount, rates.Burst/validatorCount)
+	}
+	for class := range t.feeTokens {
+		t.dominantTokens[class].SetRate(now, rates.Maximum/dominantShareDivisor, rates.Burst)
+		t.feeTokens[class].SetRate(now, PriorityShare*rates.Current, PriorityShare*rates.Burst)
+		t.lightFeeTokens[class].SetRate(now, PriorityShare*rates.Current+failedRate, PriorityShare*rates.Burst)
+	}
+	t.displacementTokens.SetRate(now, PriorityShare*rates.Current, PriorityShare*rates.Burst)
+}
+
+// FindUncongestedFeeClass returns the lowest fee class whose rate of resource is not used up for a light sender behind a
+// gateway. A bucket under more demand than its rate stays near empty, and any other near full.
+func (l *Limiter) FindUncongestedFeeClass(now time.Time, resource int) protocol.FeeClass {
+	tokens := &l.resources[resource]
+	if tokens.ledgerTokens[Level{addressClass: addressClassCount - 1}.getIndex()].IsHalfFull(now) {
 		return 0
 	}
 	class := protocol.FeeClass(1)
-	for class < protocol.MaxFeeClass && !l.feeTokens[class].IsHalfFull(now) {
+	for class < protocol.MaxFeeClass && !tokens.lightFeeTokens[class].IsHalfFull(now) {
 		class++
 	}
 	return class
@@ -140,6 +162,13 @@ type Meter struct {
 	address      netip.Addr
 	addressClass int
 
+	addressWeight int
+	charges       [ledger.ResourceCount]resourceCharge
+}
+
+// resourceCharge is what the transactions of a Meter take of one resource.
+type resourceCharge struct {
+	isUsed          bool
 	weights         [levelCount]int
 	dominantWeights classWeights
 	// displacingWeight is the part of feeWeights that counts as the lightest level.
@@ -178,52 +207,84 @@ func (m *Meter) GetLevel(senderWeight int, feeClass protocol.FeeClass) Level {
 	}
 }
 
-// GetRetryDelay returns 0 if the current rate admits level, and otherwise the time until it does.
-func (m *Meter) GetRetryDelay(level Level) time.Duration {
-	index := level.getIndex()
-	delay := min(m.limiter.ledgerTokens[index].GetRefillDelay(m.now), m.limiter.localTokens[index].GetRefillDelay(m.now))
-	if level.FeeClass > 0 {
-		return min(delay, m.limiter.feeTokens[level.FeeClass].GetRefillDelay(m.now))
+// GetRetryDelay returns 0 if the current rate of resource admits level, and otherwise the time until it does.
+func (m *Meter) GetRetryDelay(level Level, resource int) time.Duration {
+	tokens, index := &m.limiter.resources[resource], level.getIndex()
+	delay := min(tokens.ledgerTokens[index].GetRefillDelay(m.now), tokens.localTokens[index].GetRefillDelay(m.now))
+	switch {
+	case level.FeeClass == 0:
+		return delay
+	case level.senderClass == 0:
+		return min(delay, tokens.lightFeeTokens[level.FeeClass].GetRefillDelay(m.now))
+	default:
+		return min(delay, tokens.feeTokens[level.FeeClass].GetRefillDelay(m.now))
 	}
-	return delay
+}
+
+// HasSpareRate reports whether all levels together, and the dominant senders, have left three quarters of the burst of
+// resource. Whatever is admitted only then causes no refusal of another transaction, and raises no fee estimate.
+func (m *Meter) HasSpareRate(resource int) bool {
+	tokens := &m.limiter.resources[resource]
+	all, dominant := &tokens.ledgerTokens[levelCount-1], &tokens.dominantTokens[0]
+	return all.getDeficit(m.now) <= all.burst/4 && dominant.getDeficit(m.now) <= dominant.burst/4
 }
 
 // GetShareDelay is GetRetryDelay for the share of the dominant senders.
-func (m *Meter) GetShareDelay(level Level) time.Duration {
+func (m *Meter) GetShareDelay(level Level, resource int) time.Duration {
 	if !level.isDominant {
 		return 0
 	}
-	return m.limiter.dominantTokens[level.FeeClass].GetRefillDelay(m.now)
+	return m.limiter.resources[resource].dominantTokens[level.FeeClass].GetRefillDelay(m.now)
 }
 
-// AddTransaction records an admitted transaction.
-func (m *Meter) AddTransaction(sender protocol.Address, feeClass protocol.FeeClass, weight int) {
-	level := m.GetLevel(m.limiter.senders.AddWeight(sender, weight), feeClass)
-	m.feeWeights[feeClass] += weight
-	if feeClass > 0 && float64(m.displacingWeight) < m.limiter.displacementTokens.GetTokens(m.now) {
-		m.displacingWeight += weight
-	} else {
-		m.weights[level.getIndex()] += weight
+// AddTransaction records an admitted transaction, and returns its level. Its sender and its address are charged for its
+// scarcest resource.
+func (m *Meter) AddTransaction(sender protocol.Address, feeClass protocol.FeeClass, weights ledger.Weights) Level {
+	maxWeight := slices.Max(weights[:])
+	m.addressWeight += maxWeight
+	level := m.GetLevel(m.limiter.senders.AddWeight(sender, maxWeight), feeClass)
+	for resource, weight := range weights {
+		if weight == 0 {
+			continue
+		}
+		charge := &m.charges[resource]
+		charge.isUsed = true
+		charge.feeWeights[feeClass] += weight
+		if feeClass > 0 && float64(charge.displacingWeight) < m.limiter.resources[resource].displacementTokens.GetTokens(m.now) {
+			charge.displacingWeight += weight
+		} else {
+			charge.weights[level.getIndex()] += weight
+		}
+		if level.isDominant {
+			charge.dominantWeights[feeClass] += weight
+		}
 	}
-	if level.isDominant {
-		m.dominantWeights[feeClass] += weight
-	}
+	return level
 }
 
 // ChargeTokens charges the added transactions. It ends the use of m.
 func (m *Meter) ChargeTokens() {
-	m.limiter.feeTokens.takeTokens(m.now, &m.feeWeights)
-	m.limiter.displacementTokens.TakeTokens(m.now, m.displacingWeight)
-	total := m.displacingWeight
-	for index, weight := range m.weights {
-		total += weight
-		m.limiter.ledgerTokens[index].TakeTokens(m.now, total)
-		if m.isLocal {
-			m.limiter.localTokens[index].TakeTokens(m.now, total)
+	for resource := range m.charges {
+		if charge := &m.charges[resource]; charge.isUsed {
+			m.limiter.resources[resource].takeTokens(m.now, charge, m.isLocal)
 		}
 	}
-	m.limiter.dominantTokens.takeTokens(m.now, &m.dominantWeights)
 	if m.isLocal {
-		m.limiter.addresses.AddWeight(m.address, total)
+		m.limiter.addresses.AddWeight(m.address, m.addressWeight)
 	}
+}
+
+func (t *resourceTokens) takeTokens(now time.Time, charge *resourceCharge, isLocal bool) {
+	t.feeTokens.takeTokens(now, &charge.feeWeights)
+	t.lightFeeTokens.takeTokens(now, &charge.feeWeights)
+	t.displacementTokens.TakeTokens(now, charge.displacingWeight)
+	total := charge.displacingWeight
+	for index, weight := range charge.weights {
+		total += weight
+		t.ledgerTokens[index].TakeTokens(now, total)
+		if isLocal {
+			t.localTokens[index].TakeTokens(now, total)
+		}
+	}
+	t.dominantTokens.takeTokens(now, &charge.dominantWeights)
 }

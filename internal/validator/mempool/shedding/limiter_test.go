@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -43,10 +44,10 @@ func simulateFlows(flows []flow, feeClasses ...protocol.FeeClass) ([]float64, pr
 					sender[5] = 1
 				}
 				level := meter.GetLevel(meter.GetSenderWeight(sender)+1, feeClasses[flowIndex])
-				if offered.address != 0 && meter.GetRetryDelay(level)+meter.GetShareDelay(level) > 0 {
+				if offered.address != 0 && meter.GetRetryDelay(level, ledger.TransactionResource)+meter.GetShareDelay(level, ledger.TransactionResource) > 0 {
 					continue
 				}
-				meter.AddTransaction(sender, feeClasses[flowIndex], 1)
+				meter.AddTransaction(sender, feeClasses[flowIndex], ledger.Weights{ledger.TransactionResource: 1})
 				if step >= warmUpSeconds*stepsPerSecond {
 					rates[flowIndex] += 1.0 / measuredSeconds
 				}
@@ -54,7 +55,7 @@ func simulateFlows(flows []flow, feeClasses ...protocol.FeeClass) ([]float64, pr
 			meter.ChargeTokens()
 		}
 	}
-	return rates, limiter.FindUncongestedFeeClass(now)
+	return rates, limiter.FindUncongestedFeeClass(now, ledger.TransactionResource)
 }
 
 func TestOverloadRefusesTheHeaviestTrafficFirst(t *testing.T) {

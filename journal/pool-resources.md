@@ -1,0 +1,31 @@
+# One rate and one capacity per resource, and admission that nobody pays for
+
+## Resources
+
+The pool weighed a transaction by its scarcest resource, and had one rate and one capacity for that weight. Using up the smallest resource therefore
+[refused everybody](bugs/heavy-requests-lock-out-all-customers.md).
+
+| Option | Result |
+|---|---|
+| Admit a request only as far as it fits | Rejected on paper. 2,500 openings a second still take the whole rate, and concurrent requests at several validators still overshoot. |
+| One shared weight of signatures and bytes, and limits for the rest | Rejected on paper. Transactions of 512 bytes would refuse plain ones while a block is half empty. |
+| Buckets and a capacity for each of the ledger's five resources | Chosen. A sender's level still comes from its scarcest resource, as in dominant resource fairness, so a transaction needs one sketch update. |
+
+Requests are still admitted whole. What one fee class has beyond its limit is no longer counted against a higher one, nor what heavy senders have beyond theirs against light ones.
+Plain payments, payments with an ID and all others get separate bundles, because a proposer repacks every bundle that needs a used-up resource.
+
+## Admission without payment
+
+A failed transaction pays nothing, and no pool can know that one will fail: a cancel, a transfer of the same funds through another validator, or an expiry can void it afterwards.
+Only a ledger rule could collect its fee. The pool can keep it from [displacing others](bugs/cancelled-sequences-take-fee-priority-for-free.md).
+
+| Option | Result |
+|---|---|
+| Penalize the sender | It exists, and a new account per chain evades it. |
+| Refuse a cancel that voids more than it pays | Rejected on paper. A second validator accepts it before it has seen the chain, so only honest users would be refused. |
+| Let such a cancel lose | Rejected. It is another exception to the promise that a cancel wins. |
+| Return the tokens of each failed transaction | Rejected on paper. The sender takes them again, and nothing bounds the verification. |
+| Raise the rate by what has failed, up to the priority share, and give it as a priority only to the lightest senders | Chosen. It protects wallets whatever voids the transactions. In the test, a sender that is busier than the voided ones was still refused in 57 of 80 requests. |
+| While many sequences fail, admit successors of a payment with an ID only into spare capacity | Chosen too. That sender was then refused in none. |
+
+The raised rate never exceeds a limit of the machines, because failed transactions do load them. Both rules begin one block after the first failures.
