@@ -13,6 +13,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/proofrelay/proofrelay/internal/audit/causal"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -63,6 +64,8 @@ type ledgerAudit struct {
 	hasVersion4Event bool
 	// initialClientHeight is that of the Start block. maxInitialClientHeight is 0 unless a recovery may have lowered it.
 	initialClientHeight, maxInitialClientHeight uint64
+	// recoveredStartTime is the time of the Start block if a recovery may precede it, and otherwise zero.
+	recoveredStartTime time.Time
 	// startVerifyingHeight is the first checked block that had verified the other ledger's Start block, or 0.
 	startVerifyingHeight uint64
 	// schedule and activationHeight are zero unless recordSchedule has set them.
@@ -137,10 +140,14 @@ func (c *Checker) addBlock(ledgerID string, height uint64, events []protocol.Eve
 	block := queuedBlock{events: events, summary: summary, verifiedHeight: findVerifiedHeight(events)}
 	block.isRecovery = audited.isClientFrozen && !summary.ClientFrozen
 	audited.isClientFrozen = summary.ClientFrozen
-	c.merger.Add(causal.Entry[queuedBlock]{
+	added := causal.Entry[queuedBlock]{
 		LedgerIndex: index, Height: height, ClientHeight: block.verifiedHeight, Value: block,
 		IsIndependent: block.isRecovery || block.verifiedHeight > otherTipHeight,
-	})
+	}
+	if height < audited.FirstHeight {
+		added.UncertainAt = audited.recoveredStartTime
+	}
+	c.merger.Add(added)
 	for entry, orderErr := range c.merger.TakeReady {
 		host := c.ledgers[entry.LedgerIndex]
 		host.LastHeight = entry.Height

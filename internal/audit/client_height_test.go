@@ -119,3 +119,36 @@ func TestUnbackedVouchersFromBeforeARecoveryAreFoundWithoutAnyNewHeader(t *testi
 	require.Len(t, violations, 1)
 	require.Equal(t, PromiseBackedSupply, violations[0].Promise)
 }
+
+func TestRecoveryAboveTheTipIsNoViolationFromAnyStart(t *testing.T) {
+	for name, recoverClients := range map[string]func(*ledgertest.Pair){
+		"one recovery": func(pair *ledgertest.Pair) { commitRecovery(pair.Osprey, pair.Kestrel.Height()+8) },
+		"after a recovery of the other ledger": func(pair *ledgertest.Pair) {
+			commitRecovery(pair.Kestrel, pair.Osprey.Height())
+			commitRecovery(pair.Osprey, pair.Kestrel.Height()+8)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			pair := ledgertest.NewPair(t, ledgertest.Options{ValidatorCount: 1})
+			// Blocks are dated by their heights, so this dates Kestrel's blocks after the Osprey blocks that they verify.
+			pair.Kestrel.CommitEmptyBlocks(15)
+			completeTransfer(pair)
+			recoverClients(pair)
+			pair.Osprey.CommitEmptyBlocks(12)
+			pair.Osprey.CommitTransactions(signTransfer(pair.Osprey, 0, 1000))
+			for range 2 { // The header, and then the batch.
+				pair.Kestrel.CommitRelays(pair.Kestrel.ListPendingRelays()...)
+			}
+			pair.Kestrel.CommitEmptyBlocks(10)
+			pair.RelayUntilIdle()
+			recorded := recordHistory(t, pair)
+			require.Equal(t, 1, recorded.runAudit(t, [2]uint64{}).Ledgers[osprey].AcknowledgedPackets)
+			for kestrelStart := range pair.Kestrel.Height() {
+				for ospreyStart := range pair.Osprey.Height() {
+					startHeights := [2]uint64{kestrelStart, ospreyStart}
+					require.Empty(t, recorded.runAudit(t, startHeights).Violations, "start heights %v", startHeights)
+				}
+			}
+		})
+	}
+}

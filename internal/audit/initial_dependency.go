@@ -5,19 +5,22 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // The supplies of a Start block depend on the other ledger up to the highest height that the light client had ever
 // verified. That is the block's client height, unless an earlier recovery lowered it. No block records the former
 // height, but it is at most the other ledger's tip, and below the other ledger's first block that verified the Start.
+// A recovery can also have raised the client height to a block that follows the Start. causal.Merger detects that.
 
-// recordStartTrailer must precede addBlock for the Start block of the ledger at index.
-func (c *Checker) recordStartTrailer(index int, trailer *protocol.Trailer, otherTipHeight uint64) {
+// recordStartHeader must precede addBlock for the Start block of the ledger at index.
+func (c *Checker) recordStartHeader(index int, header *lightclient.Header, otherTipHeight uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	// A recovery in version 1 leaves no RecoveryID.
-	if !trailer.RecoveryID.IsZero() || trailer.ActivationHeight != 1 {
+	if !header.Trailer.RecoveryID.IsZero() || header.Trailer.ActivationHeight != 1 {
+		c.ledgers[index].recoveredStartTime = header.Time()
 		c.ledgers[index].maxInitialClientHeight = otherTipHeight
 	}
 }

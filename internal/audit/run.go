@@ -18,8 +18,8 @@ const tipLagTimeout = 10 * time.Second
 
 // Range selects the blocks of an audit. Both maps are keyed by ledger ID, and their heights are inclusive.
 type Range struct {
-	// FirstHeights defaults to client.Ledger.GetFirstGaplessHeight. If it has one ledger, the other
-	// starts after the last height that this one had verified before, if any endpoint retains that block.
+	// FirstHeights defaults to the oldest block from which the served history has no gap. If it has one ledger, the
+	// other starts after the last height that this one had verified before, if any endpoint retains that block.
 	FirstHeights map[string]uint64
 	// LastHeights defaults to the tips. If it has one ledger, the other is checked as far as this one
 	// depends on it. Such dependencies can also extend a given height.
@@ -43,9 +43,10 @@ func RunRange(ctx context.Context, network *client.Client, selected Range) (*Rep
 	}
 	var report *Report
 	var previousStarts [2]Start
+	var gaps [2]servedGaps
 	var checkErr error
 	for {
-		streams, err := selected.selectStreams(ctx, network)
+		streams, err := selected.selectStreams(ctx, network, gaps)
 		if err != nil {
 			return report, err
 		}
@@ -54,11 +55,12 @@ func RunRange(ctx context.Context, network *client.Client, selected Range) (*Rep
 			return report, checkErr
 		}
 		previousStarts = starts
-		// A default start is at the edge of the retention, and is selected again if a pruning step passes it.
+		// A default start is at the edge of the retention, and is selected again if a pruning step passes it or a gap follows it.
 		if report, checkErr = followStreams(ctx, network, streams); checkErr == nil {
 			return report, selected.checkEmptyRanges(streams, report)
 		}
-		if !client.IsHistoryMissing(checkErr) || report.ViolationCount > 0 || selectStream(streams, report) == nil {
+		isGap := gaps[0].recordFailure(streams[0], checkErr) || gaps[1].recordFailure(streams[1], checkErr)
+		if (!isGap && !client.IsHistoryMissing(checkErr)) || report.ViolationCount > 0 || selectStream(streams, report) == nil {
 			return report, checkErr
 		}
 	}
@@ -93,7 +95,7 @@ func checkMissingBlocks(streams [2]*blockStream, checker *Checker) error {
 }
 
 // selectStreams returns streams that have only their heights.
-func (r Range) selectStreams(ctx context.Context, network *client.Client) (streams [2]*blockStream, err error) {
+func (r Range) selectStreams(ctx context.Context, network *client.Client, gaps [2]servedGaps) (streams [2]*blockStream, err error) {
 	for index, ledger := range network.Ledgers() {
 		tip, err := ledger.GetTip(ctx)
 		if err != nil {
@@ -105,7 +107,7 @@ func (r Range) selectStreams(ctx context.Context, network *client.Client) (strea
 		}
 	}
 	for index, ledger := range network.Ledgers() {
-		if err = r.selectStartHeight(ctx, ledger, streams[index]); err != nil {
+		if err = r.selectStartHeight(ctx, ledger, streams[index], gaps[index]); err != nil {
 			return streams, fmt.Errorf("find the first height of ledger %s: %w", ledger.ID(), err)
 		}
 	}
@@ -164,69 +166,6 @@ func (r Range) selectLastHeight(ledger *client.Ledger, tip *lightclient.Header) 
 	return lastHeight, nil
 }
 
-// selectStartHeight sets the Height and the emptyRangeError of stream.
-func (r Range) selectStartHeight(ctx context.Context, ledger *client.Ledger, stream *blockStream) error {
-	if firstHeight, isGiven := r.FirstHeights[ledger.ID()]; isGiven {
-		stream.Height = max(firstHeight, 1) - 1
-		_, err := readSummaryBlock(ctx, ledger, max(stream.Height, 1))
-		return err
-	}
-	earliestHeight, err := ledger.GetFirstGaplessHeight(ctx)
-	if err != nil {
-		return err
-	}
-	lastHeight, hasLastHeight := r.LastHeights[ledger.ID()]
-	if otherFirstHeight, isGiven := r.FirstHeights[ledger.Counterparty().ID()]; isGiven {
-		var clientHeight uint64
-		if clientHeight, err = readClientHeightBefore(ctx, ledger.Counterparty(), otherFirstHeight); err != nil {
-			return err
-		}
-		if clientHeight <= stream.tipHeight && (!hasLastHeight || clientHeight < lastHeight) {
-			// Below earliestHeight, fewer endpoints than a quorum may still have the blocks.
-			if stream.Height = max(clientHeight, 1); stream.Height < earliestHeight {
-				_, err = readSummaryBlock(ctx, ledger, stream.Height)
-			}
-			if !client.IsHistoryMissing(err) {
-				return err
-			}
-			stream.isMatchingStartMissing, stream.matchingHeight = true, clientHeight
-		}
-	}
-	if earliestHeight > 1 && len(r.FirstHeights)+len(r.LastHeights) > 0 {
-		stream.emptyRangeError = fmt.Errorf("no block of ledger %s was checked, because its default start %d is above the range: %w",
-			ledger.ID(), earliestHeight+1, cmp.Or(err, client.ErrHistoryPruned))
-	}
-	stream.Height = earliestHeight
-	if hasLastHeight && earliestHeight > 1 && earliestHeight >= lastHeight {
-		return fmt.Errorf("%w: the range ends at height %d, and the default start is %d", client.ErrHistoryPruned, lastHeight, earliestHeight+1)
-	}
-	return nil
-}
-
-// readClientHeightBefore returns the counterparty height that ledger had verified before its block at height.
-func readClientHeightBefore(ctx context.Context, ledger *client.Ledger, height uint64) (uint64, error) {
-	if height <= 1 {
-		return 0, nil
-	}
-	block, err := readSummaryBlock(ctx, ledger, height-1)
-	if err != nil {
-		return 0, err
-	}
-	summary, err := GetSummary(ledger.ID(), block.Height(), block.Events)
-	if err != nil {
-		return 0, err
-	}
-	return summary.ClientHeight, nil
-}
-
-// readSummaryBlock returns the block at height, which must be positive, with only its summary event.
-func readSummaryBlock(ctx context.Context, ledger *client.Ledger, height uint64) (*client.Block, error) {
-	next, stop := iter.Pull2(ledger.ReadEvents(ctx, height, height, protocol.EventBlockSummary))
-	defer stop()
-	block, err, _ := next()
-	return block, err
-}
-
 // blockStream is the endless sequence of one ledger's blocks from Start.
 type blockStream struct {
 	Start
@@ -241,6 +180,10 @@ type blockStream struct {
 	// readHeight and readTime are those of the last block read.
 	readHeight uint64
 	readTime   time.Time
+	// quorumHeight is client.Ledger.GetFirstGaplessHeight for a default Start, and otherwise 0.
+	quorumHeight uint64
+	// failedHeight is the block for which readBlock has failed, or 0.
+	failedHeight uint64
 	// emptyRangeError is nil unless a range is given, and pruning has decided Start.
 	emptyRangeError error
 	// isMatchingStartMissing means that no endpoint has matchingHeight, the Height that follows the other ledger's given start.
@@ -269,13 +212,15 @@ func checkStreams(streams [2]*blockStream) (*Report, error) {
 		index := slices.Index(streams[:], stream)
 		other := streams[1-index]
 		block, err := stream.readBlock()
-		if err == nil {
+		if err != nil {
+			stream.failedHeight = max(stream.readHeight+1, stream.Height)
+		} else {
 			stream.readHeight = block.Height()
 			stream.readTime = block.Header.Time()
 			err = other.updateTip(findVerifiedHeight(block.Events))
 		}
 		if err == nil && stream.Height > 1 && block.Height() == stream.Height {
-			checker.recordStartTrailer(index, &block.Header.Trailer, other.tipHeight)
+			checker.recordStartHeader(index, block.Header, other.tipHeight)
 		}
 		if err == nil {
 			checker.recordSchedule(index, stream.schedule, block.Header.Trailer.ActivationHeight)

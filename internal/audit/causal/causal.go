@@ -5,6 +5,7 @@ package causal
 import (
 	"fmt"
 	"slices"
+	"time"
 )
 
 // Entry is one block.
@@ -15,7 +16,10 @@ type Entry[T any] struct {
 	ClientHeight uint64
 	// IsIndependent is set if ClientHeight is known not to come from a finalized header, and is not awaited.
 	IsIndependent bool
-	Value         T
+	// UncertainAt is the block's time if an unseen recovery may have set ClientHeight, and otherwise zero. Such a
+	// ClientHeight is awaited unless the other ledger's next entry depends on this one.
+	UncertainAt time.Time
+	Value       T
 }
 
 // Merger queues entries until their predecessors have been taken. The zero value starts at genesis.
@@ -75,10 +79,16 @@ func (m *Merger[T]) selectLedger() int {
 		}
 		missingCounts[index] = next.ClientHeight - m.TakenHeights[1-index]
 	}
-	// If the next entries depend on each other, the one that is further ahead is taken to be at fault.
-	switch {
-	case min(missingCounts[0], missingCounts[1]) == 0:
+	if min(missingCounts[0], missingCounts[1]) == 0 {
 		return -1
+	}
+	// The next entries depend on each other, so one ClientHeight is not from a header. That is an uncertain one, of
+	// two the earlier block's, and otherwise the one that is further ahead.
+	switch first, second := m.queues[0][0].UncertainAt, m.queues[1][0].UncertainAt; {
+	case !second.IsZero() && (first.IsZero() || second.Before(first)):
+		return 1
+	case !first.IsZero():
+		return 0
 	case missingCounts[1] > missingCounts[0]:
 		return 1
 	default:
