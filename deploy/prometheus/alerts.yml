@@ -58,7 +58,10 @@ groups:
         annotations:
           summary: "A relayer has verified two blocks at one height"
       - alert: ProofrelayDoubleSign
-        expr: max by (ledger) (increase(proofrelay_conflicting_votes_total[1h])) > 0
+        # increase() misses an event before the first scrape of a process.
+        expr: |
+          max by (ledger) (increase(proofrelay_conflicting_votes_total[1h]) > 0
+            or (proofrelay_conflicting_votes_total > 0 and on (job, instance) time() - process_start_time_seconds < 3600))
         labels: {severity: critical}
         annotations:
           summary: "A validator of {{ $labels.ledger }} signed conflicting votes"
@@ -67,8 +70,10 @@ groups:
     rules:
       # The value is 0 if none of a ledger's targets has reported a block age for a minute.
       - alert: ProofrelayLedgerStalled
+        # The age of the last reported block keeps growing after its validator has exited.
         expr: |
-          min by (ledger) (last_over_time(proofrelay_block_age_seconds[1m])) > 60
+          time() - max by (ledger) (
+            max_over_time((timestamp(proofrelay_block_age_seconds) - proofrelay_block_age_seconds)[2m:5s])) > 60
           or (0 * max by (ledger) (up{job="proofrelay-validator"})
             unless on (ledger) last_over_time(proofrelay_block_age_seconds[1m]))
         for: 1m
@@ -175,7 +180,10 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} lacks {{ $value }} heights of its history"
       - alert: ProofrelayPaymentLogDamaged
-        expr: increase(proofrelay_payment_log_repairs_total[1h]) > 0 or proofrelay_payment_log_blocked_lookups > 0
+        # increase() misses an event before the first scrape of a process.
+        expr: |
+          increase(proofrelay_payment_log_repairs_total[1h]) > 0 or proofrelay_payment_log_blocked_lookups > 0
+          or (proofrelay_payment_log_repairs_total > 0 and on (job, instance) time() - process_start_time_seconds < 3600)
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has found a damaged file in its payment log or index"

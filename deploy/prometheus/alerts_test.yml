@@ -126,6 +126,18 @@ tests:
           - exp_labels: {severity: critical, ledger: osprey}
             exp_annotations: {summary: "osprey has finalized no block for 3m 0s"}
 
+  - name: the exit of all scraped validators during a stall does not delay its alert
+    interval: 15s
+    input_series:
+      - {series: 'up{job="proofrelay-validator", ledger="kestrel", instance="k0"}', values: 1x7 0x20}
+      - {series: 'proofrelay_block_age_seconds{ledger="kestrel", instance="k0"}', values: 1x3 5+15x3 stale}
+    alert_rule_test:
+      - alertname: ProofrelayLedgerStalled
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: critical, ledger: kestrel}
+            exp_annotations: {summary: "kestrel has finalized no block for 2m 5s"}
+
   - name: the exit of all scraped validators fires a stall, and resolves no critical alert
     interval: 15s
     input_series:
@@ -338,6 +350,26 @@ tests:
             exp_annotations: {summary: "k0 has found a damaged file in its payment log or index"}
           - exp_labels: {severity: warning, instance: k2}
             exp_annotations: {summary: "k2 has found a damaged file in its payment log or index"}
+
+  - name: an event before the first scrape of a process fires for one hour
+    interval: 1m
+    input_series:
+      - {series: 'proofrelay_payment_log_repairs_total{ledger="kestrel", instance="k0"}', values: 1x70}
+      - {series: 'proofrelay_conflicting_votes_total{ledger="kestrel", instance="k0"}', values: 1x70}
+      - {series: 'process_start_time_seconds{ledger="kestrel", instance="k0"}', values: 0x70}
+    alert_rule_test:
+      - alertname: ProofrelayPaymentLogDamaged
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: warning, ledger: kestrel, instance: k0}
+            exp_annotations: {summary: "k0 has found a damaged file in its payment log or index"}
+      - alertname: ProofrelayDoubleSign
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: critical, ledger: kestrel}
+            exp_annotations: {summary: "A validator of kestrel signed conflicting votes"}
+      - {alertname: ProofrelayPaymentLogDamaged, eval_time: 65m, exp_alerts: []}
+      - {alertname: ProofrelayDoubleSign, eval_time: 65m, exp_alerts: []}
 
   - name: one relayer's report of a fork fires at once
     interval: 1m

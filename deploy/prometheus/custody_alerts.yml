@@ -20,7 +20,10 @@ groups:
         annotations:
           summary: "A withdrawal of {{ $labels.instance }} has had no final state for five minutes"
       - alert: ProofrelayCustodyConflict
-        expr: increase(proofrelay_custody_withdrawals_total{state="conflict"}[15m]) > 0
+        # increase() misses an event before the first scrape of a process.
+        expr: |
+          increase(proofrelay_custody_withdrawals_total{state="conflict"}[15m]) > 0
+          or (proofrelay_custody_withdrawals_total{state="conflict"} > 0 and on (job, instance) time() - process_start_time_seconds < 900)
         labels: {severity: critical}
         annotations:
           summary: "Another program has paid from the hot wallet under the ID of a withdrawal"
@@ -30,7 +33,10 @@ groups:
         annotations:
           summary: "Withdrawals of {{ $labels.denom }} from {{ $labels.ledger }} have used 90% of the daily limit"
       - alert: ProofrelayCustodyDatabaseLostWrites
-        expr: increase(proofrelay_custody_withdrawals_restored_total[15m]) > 0
+        # increase() misses an event before the first scrape of a process.
+        expr: |
+          increase(proofrelay_custody_withdrawals_restored_total[15m]) > 0
+          or (proofrelay_custody_withdrawals_restored_total > 0 and on (job, instance) time() - process_start_time_seconds < 900)
         labels: {severity: warning}
         annotations:
           summary: "The database has lost commits of {{ $labels.instance }}"

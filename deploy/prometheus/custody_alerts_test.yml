@@ -41,3 +41,23 @@ tests:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 30m
         exp_samples: [{labels: "{}", value: 10}]
+
+  - name: an event before the first scrape of a process fires for 15 minutes
+    interval: 1m
+    input_series:
+      - {series: 'proofrelay_custody_withdrawals_total{instance="c0", state="conflict"}', values: 1x20}
+      - {series: 'proofrelay_custody_withdrawals_restored_total{instance="c0"}', values: 3x20}
+      - {series: 'process_start_time_seconds{instance="c0"}', values: 0x20}
+    alert_rule_test:
+      - alertname: ProofrelayCustodyConflict
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: c0, state: conflict}
+            exp_annotations: {summary: "Another program has paid from the hot wallet under the ID of a withdrawal"}
+      - alertname: ProofrelayCustodyDatabaseLostWrites
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: c0}
+            exp_annotations: {summary: "The database has lost commits of c0"}
+      - {alertname: ProofrelayCustodyConflict, eval_time: 20m, exp_alerts: []}
+      - {alertname: ProofrelayCustodyDatabaseLostWrites, eval_time: 20m, exp_alerts: []}

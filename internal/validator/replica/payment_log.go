@@ -26,6 +26,15 @@ func (r *Replica) restorePaymentLog(ctx context.Context, state *ledger.State, so
 	return state.WithPaymentIndex(log), nil
 }
 
+// recoverPaymentLog is RestorePaymentLog for the state of a local checkpoint.
+func (r *Replica) recoverPaymentLog(ctx context.Context, state *ledger.State) (*ledger.State, error) {
+	log := r.options.Store.GetPaymentLog()
+	if err := log.Recover(ctx, state.GetPaymentLogHead(), r.paymentPeers.FetchChunks); err != nil {
+		return nil, err
+	}
+	return state.WithPaymentIndex(log), nil
+}
+
 // readGenesisPayments is the payments.Source of the genesis state.
 func (r *Replica) readGenesisPayments(_ context.Context, ranges []paymentlog.Range, accept func(paymentlog.Chunk) error) error {
 	initial := r.options.Genesis.Host.PaymentLog

@@ -46,7 +46,7 @@ func (r *Replica) loadBaseState(ctx context.Context) error {
 	for _, height := range r.options.Store.ListCheckpoints() {
 		logged, header, state, err := r.loadCheckpoint(height)
 		if err == nil {
-			if state, err = r.restorePaymentLog(ctx, state, r.paymentPeers.FetchChunks); err == nil {
+			if state, err = r.recoverPaymentLog(ctx, state); err == nil {
 				r.publishBaseState(logged, header, state)
 			}
 			return err

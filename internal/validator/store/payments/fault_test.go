@@ -1,9 +1,11 @@
 package payments
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -13,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/internal/ledger/paymentlog"
@@ -161,12 +164,23 @@ func TestDamageBeforeAStartIsRepaired(t *testing.T) {
 	forEachDamage(t, func(t *testing.T, l *testLog, name string, applyDamage func()) {
 		expected := readFile(t, l.filesystem, name)
 		applyDamage()
-		require.NoError(t, l.restoreTo(damagedLogCount))
+		var logged bytes.Buffer
+		l.logger = slog.New(slog.NewTextHandler(&logged, &slog.HandlerOptions{Level: slog.LevelWarn}))
+		require.NoError(t, l.Recover(t.Context(), mainChain.computeHead(damagedLogCount), l.fetchChunks))
 		l.requireRecords(damagedLogCount)
 		if strings.HasPrefix(name, segmentDirectory) {
+			repairCount := min(l.fetchedCount.Load(), 1) // A segment file has no salt.
+			require.EqualValues(t, repairCount, testutil.ToFloat64(l.metrics.repairs))
+			require.EqualValues(t, repairCount, strings.Count(logged.String(), "file="+name))
 			require.Equal(t, expected, readFile(t, l.filesystem, name))
 		}
 	})
+}
+
+func TestRecordsOfASnapshotAreNoRepair(t *testing.T) {
+	l := openLog(t, createLog(t, mainChain, 100))
+	require.NoError(t, l.restoreTo(damagedLogCount))
+	require.Zero(t, testutil.ToFloat64(l.metrics.repairs))
 }
 
 func TestDamageWhileRunningNeverMakesAUsedKeyUnused(t *testing.T) {

@@ -24,7 +24,7 @@ func registerMetrics(registerer prometheus.Registerer, l *Log) metrics {
 	return metrics{
 		diskLookup: telemetry.NewStage(registerer, "payment_disk_lookup"),
 		repairs: factory.NewCounter(prometheus.CounterOpts{
-			Name: prefix + "repairs_total", Help: "Repairs of the payment index, and of the payment log while running.",
+			Name: prefix + "repairs_total", Help: "Repairs of files of the payment log and its index.",
 		}),
 		downloadedRecords: factory.NewCounter(prometheus.CounterOpts{
 			Name: prefix + "fetched_records_total", Help: "Verified records from peers or from the genesis.",

@@ -28,6 +28,24 @@ const (
 // and indexed. It verifies the files that exist, and gets only the other segments from source. Its progress survives
 // a failure or a crash. It must precede the first Append, and must not be concurrent with any.
 func (l *Log) Restore(ctx context.Context, head paymentlog.Head, source Source) error {
+	return l.restoreHead(ctx, head, source, func(uint64, error) {})
+}
+
+// Recover is Restore for the head of this validator's own checkpoint. All its records were durable, so it reports
+// each file that lacks them as damaged.
+func (l *Log) Recover(ctx context.Context, head paymentlog.Head, source Source) error {
+	return l.restoreHead(ctx, head, source, func(segment uint64, cause error) {
+		l.logger.Warn("a file of the payment log is damaged; fetching it", "file", fmt.Sprintf(segmentNameFormat, segment), "error", cause.Error())
+		l.metrics.repairs.Inc()
+	})
+}
+
+// segmentReporter is called once for each segment that a restoration must fetch.
+type segmentReporter func(segment uint64, cause error)
+
+var errOtherRecords = errors.New("its records do not match the running hash")
+
+func (l *Log) restoreHead(ctx context.Context, head paymentlog.Head, source Source, reportSegment segmentReporter) error {
 	startedAt := time.Now()
 	l.maintenanceMutex.Lock()
 	defer l.maintenanceMutex.Unlock()
@@ -43,7 +61,7 @@ func (l *Log) Restore(ctx context.Context, head paymentlog.Head, source Source) 
 		return nil
 	}
 	l.logger.Info("verifying payment log", "record_count", head.Count, "verified_count", l.head.Count)
-	boundaries, tail, err := m.restoreSegments(head)
+	boundaries, tail, err := m.restoreSegments(head, reportSegment)
 	if err != nil {
 		return fmt.Errorf("restore payment log: %w", err)
 	}
@@ -75,15 +93,17 @@ func (l *Log) publishRestoredHead(head paymentlog.Head, tail []*memorySegment) {
 // segmentFile describes what a restoration needs of one segment file.
 type segmentFile struct {
 	records paymentlog.Range
-	// The hashes are those before and after records, according to the file. They are zero if it is unreadable.
+	// The hashes are those before and after records, according to the file. endHash is zero if it is unusable.
 	startHash, endHash protocol.Hash
 }
 
 // restoreSegments verifies the log backward from head to the last boundary that is already verified: a segment that
 // ends in a verified hash proves the hash before it. It returns the new boundaries, and the partial segment, if any.
-func (m maintainer) restoreSegments(head paymentlog.Head) (boundaries []protocol.Hash, tail []*memorySegment, err error) {
+func (m maintainer) restoreSegments(
+	head paymentlog.Head, reportSegment segmentReporter,
+) (boundaries []protocol.Hash, tail []*memorySegment, err error) {
 	boundaries = m.getBoundaries()
-	files, err := m.hashSegmentFiles(uint64(len(boundaries)-1)*m.segmentSize, head.Count)
+	files, err := m.hashSegmentFiles(uint64(len(boundaries)-1)*m.segmentSize, head.Count, reportSegment)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -95,6 +115,10 @@ func (m maintainer) restoreSegments(head paymentlog.Head) (boundaries []protocol
 			expected = files[next].startHash
 			next--
 			continue
+		}
+		if !files[next].endHash.IsZero() {
+			reportSegment(files[next].records.First/m.segmentSize, errOtherRecords)
+			files[next].endHash = protocol.Hash{}
 		}
 		// A readable file before files[next] is probably right, which the download of its successor will show.
 		ranges := []paymentlog.Range{files[next].records}
@@ -148,7 +172,7 @@ func countUnreadableRecords(files []segmentFile) (count uint64) {
 }
 
 // hashSegmentFiles describes the files of the records from firstPosition, which starts a segment, up to endPosition.
-func (m maintainer) hashSegmentFiles(firstPosition, endPosition uint64) ([]segmentFile, error) {
+func (m maintainer) hashSegmentFiles(firstPosition, endPosition uint64, reportSegment segmentReporter) ([]segmentFile, error) {
 	files := make([]segmentFile, (endPosition-firstPosition+m.segmentSize-1)/m.segmentSize)
 	group, ctx := errgroup.WithContext(m.ctx)
 	group.SetLimit(min(runtime.GOMAXPROCS(0), maxHashWorkers))
@@ -157,10 +181,13 @@ func (m maintainer) hashSegmentFiles(firstPosition, endPosition uint64) ([]segme
 		file.records.First = firstPosition + uint64(index)*m.segmentSize
 		file.records.Count = min(m.segmentSize, endPosition-file.records.First)
 		group.Go(func() error {
-			stored, err := m.readSegment(file.records.First/m.segmentSize, file.records.Count)
-			if err == nil {
+			segment := file.records.First / m.segmentSize
+			switch stored, err := m.readSegment(segment, file.records.Count); {
+			case err == nil:
 				file.startHash, file.endHash = stored.chunk.GetStartHash(), stored.getEndHash()
-			} else if !errors.Is(err, disk.ErrCorrupt) {
+			case errors.Is(err, disk.ErrCorrupt):
+				reportSegment(segment, err)
+			default:
 				return err
 			}
 			return nil
