@@ -128,7 +128,11 @@ func (c Check) Run(ctx context.Context) (*CheckReport, error) {
 	if err := checkSeal(ctx, c.Subject, c.Anchor.Seal, report); !errors.Is(err, errNoSealIndex) {
 		return report, err
 	}
-	return report, nil // Only a node with all sealed blocks can have the tree.
+	// Only a node with all sealed blocks can have the tree. A restore needs it for blocks below a gap, which parent hashes cannot cross.
+	if gaps := report.OldGaps; len(report.Faults) == 0 && len(gaps) > 0 && gaps[len(gaps)-1].First > report.Heights.First {
+		report.addFault(&FileError{Name: layout.FormatSealIndexName(c.Anchor.Seal), Err: fs.ErrNotExist})
+	}
+	return report, nil
 }
 
 // CheckConversion returns ErrUnavailable if manifest is still converting any of heights. Its Blocks then do not show which
@@ -243,6 +247,9 @@ func (r *Reader) checkHashes(ctx context.Context, subject Source, anchor *Anchor
 		groups, err := r.readGroups(ctx, tree, leafIndex)
 		if err != nil {
 			return err
+		}
+		if top := groups[len(groups)-1]; len(top) == layout.GroupSize { // The peak is stored too, and later paths need it.
+			groups = append(groups, []protocol.Hash{protocol.ComputeMerkleRoot(top)})
 		}
 		for index, group := range groups {
 			level := index * layout.LevelStride

@@ -142,6 +142,8 @@ func TestSealVerifiesBlocksBelowAGapWithoutTheirValidators(t *testing.T) {
 	for _, name := range []string{indexName, leafName} {
 		require.Equal(t, []string{name}, listFaults(t, h.newCheck(replaceFile(store, name, []byte("{}")), store)))
 	}
+	// No restore from this copy could verify the blocks below its gap.
+	require.Equal(t, []string{indexName}, listFaults(t, h.newCheck(replaceFile(store, indexName, nil), store)))
 	lacking := h.buildStore(t, stored[1:]...)
 	require.Equal(t, []string{layout.Blocks.FormatSegmentName(1, layout.PartialSuffix)}, listFaults(t, h.newCheck(lacking, store)))
 }
@@ -245,4 +247,15 @@ func TestCheckRefusesAnArchiveThatIsStillConverting(t *testing.T) {
 	require.ErrorContains(t, err, "still converting heights 1 to 30")
 	check.Heights.First = 31
 	require.Empty(t, listFaults(t, check))
+}
+
+func TestCheckNamesADamagedHashThatIsAPeak(t *testing.T) {
+	const blockCount = layout.GroupSize + 5
+	h := buildHistory(archivetest.Options{ActivationHeight: 1}, blockCount)
+	honest := h.buildStore(t, eventlog.HeightRange{First: 1, Last: blockCount})
+	require.Empty(t, listFaults(t, h.newCheck(honest)))
+	name, _ := layout.AccumulatorTree.LocateNode(layout.LevelStride, 0)
+	content := readFile(t, honest, name)
+	content[0] ^= 1
+	require.Equal(t, []string{name}, listFaults(t, h.newCheck(replaceFile(honest, name, content), honest)))
 }
