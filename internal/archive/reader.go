@@ -73,6 +73,13 @@ func NewReader(options ReaderOptions) *Reader {
 	return reader
 }
 
+// SelectSources returns a Reader that reads blocks only from sources, and also uses the sources of r to verify them.
+func (r *Reader) SelectSources(sources []Source) *Reader {
+	options := r.options
+	options.Sources, options.ProofSources = sources, slices.Concat(r.proofSources.listSources(), sources)
+	return NewReader(options)
+}
+
 // query selects what a scan reads.
 type query struct {
 	anchor *Anchor

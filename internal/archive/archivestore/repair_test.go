@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/internal/archive"
 	"github.com/proofrelay/proofrelay/internal/archive/archivestore"
 	"github.com/proofrelay/proofrelay/internal/archive/archivetest"
 	"github.com/proofrelay/proofrelay/internal/archive/layout"
@@ -78,4 +79,28 @@ func TestUnreadableSectorBecomesAGapThatFillCloses(t *testing.T) {
 	require.NoError(t, store.Fill(t.Context(), newReader(reference), chain.Anchor, allHeights))
 	injector.Off() // The complete segment is a new file.
 	requireComplete(t, store, reference)
+}
+
+func TestStoreSealRepairsATreeThatIsDamagedLater(t *testing.T) {
+	upgraded := archivetest.NewChain(archivetest.Options{ActivationHeight: 80})
+	stored := upgraded.AppendBlocks(82)
+	var builder archive.SealBuilder
+	for _, block := range stored[:upgraded.Anchor.GetLastOldHeight()] {
+		builder.AddLeaf(protocol.BlockLeaf{Height: block.Header.Height(), BlockHash: block.Header.Hash()})
+	}
+	upgraded.Anchor.Seal = builder.GetSeal()
+	synctest.Test(t, func(t *testing.T) {
+		memory := vfs.NewMem()
+		store, err := archivestore.Open(memory, "archive", upgraded.Identity)
+		require.NoError(t, err)
+		appendBlocks(t, store, stored)
+		for range 2 {
+			require.NoError(t, store.StoreSeal(t.Context(), newReader(), upgraded.Anchor))
+		}
+		name, _ := layout.GetSealTree(upgraded.Anchor.Seal).LocateNode(0, 0)
+		writeFile(t, memory, name, []byte("damaged"))
+		time.Sleep(time.Minute)
+		require.NoError(t, store.StoreSeal(t.Context(), newReader(), upgraded.Anchor))
+		require.True(t, archive.HasIntactSeal(t.Context(), store, upgraded.Anchor.Seal))
+	})
 }

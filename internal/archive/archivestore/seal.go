@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/proofrelay/proofrelay/internal/archive"
 	"github.com/proofrelay/proofrelay/internal/archive/layout"
@@ -13,16 +14,24 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// StoreSeal writes the tree of anchor.Seal, unless there is none or the store has it intact. It computes the tree from the stored
+// sealCheck records that the tree of seal was intact.
+type sealCheck struct {
+	seal protocol.HistorySeal
+	// expiryTime keeps the checks within the share of a scrub.
+	expiryTime time.Time
+}
+
+// StoreSeal writes the tree of anchor.Seal, unless there is none or a recent check found it intact. It computes the tree from the stored
 // blocks: all that are before the accumulator, or else the heights that a source of reader lists. If neither gives the
 // seal's root, it returns archive.ErrUnavailable.
 func (s *Store) StoreSeal(ctx context.Context, reader *archive.Reader, anchor *archive.Anchor) error {
 	seal := anchor.Seal
-	if intact := s.intactSeal.Load(); seal.LeafCount == 0 || intact != nil && *intact == seal {
+	startedAt := time.Now()
+	if last := s.lastSealCheck.Load(); seal.LeafCount == 0 || last != nil && last.seal == seal && startedAt.Before(last.expiryTime) {
 		return nil
 	}
 	if archive.HasIntactSeal(ctx, s, seal) {
-		s.intactSeal.Store(&seal)
+		s.lastSealCheck.Store(&sealCheck{seal: seal, expiryTime: startedAt.Add(max(minScrubPause, scrubPauseFactor*time.Since(startedAt)))})
 		return nil
 	}
 	stored := s.GetRanges().Intersect(eventlog.HeightRange{First: 1, Last: anchor.GetLastOldHeight()})

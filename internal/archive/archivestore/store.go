@@ -62,8 +62,7 @@ type Store struct {
 	copiedBatchNames []string
 	listedBatchCount atomic.Int64
 
-	// intactSeal is the seal whose tree StoreSeal has checked or written since Open.
-	intactSeal atomic.Pointer[protocol.HistorySeal]
+	lastSealCheck atomic.Pointer[sealCheck]
 }
 
 // Open opens or creates the archive of the ledger identity in directory.

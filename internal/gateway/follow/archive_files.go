@@ -67,13 +67,13 @@ func (f *Follower) waitForAccumulator(ctx context.Context) error {
 	})
 }
 
-// storeSeals adds to the archive the tree of each seal that governance makes over the blocks before protocol version 4.
+// storeSeals adds to the archive the tree of each seal that governance makes over the blocks before protocol version 4, and
+// repairs it.
 func (f *Follower) storeSeals(ctx context.Context) error {
-	var stored protocol.HistorySeal
 	for f.Source.Identity().GenesisVersion < protocol.Version4 && f.Retention == 0 && poll.Sleep(ctx, maxRetryInterval) == nil {
 		tip := f.GetTip()
 		anchor, err := f.Source.FetchAnchor(ctx, tip.Height)
-		if err != nil || anchor.Seal == stored {
+		if err != nil || anchor.Seal.LeafCount == 0 {
 			continue
 		}
 		switch err := f.Index.Archive.StoreSeal(ctx, f.Source.OpenArchives(ctx, f.Archives, tip.SetChanges).Reader, anchor); {
@@ -81,8 +81,6 @@ func (f *Follower) storeSeals(ctx context.Context) error {
 			f.Logger.Warn("the tree of the history seal is not stored yet", "error", err.Error())
 		case err != nil:
 			return err
-		default:
-			stored = anchor.Seal
 		}
 	}
 	return nil

@@ -28,6 +28,9 @@ const (
 	maxRetryInterval = time.Minute
 	// windowBlocks are copied before the next older ones. That is enough for a reader to use all its workers.
 	windowBlocks = 16 * layout.SegmentBlocks
+	// A window grows by one of these factors while nothing is served, so that a long hole does not delay the blocks below it.
+	claimedWindowFactor   = 2
+	unclaimedWindowFactor = 16
 	// indexPollInterval is how often the indexing looks for blocks while a copy adds them.
 	indexPollInterval = 50 * time.Millisecond
 )
@@ -189,7 +192,7 @@ func (f *Follower) runPass(ctx context.Context) error {
 		return nil
 	}
 	archives := f.Source.OpenArchives(ctx, f.Archives, tip.SetChanges)
-	if err := f.indexDuring(ctx, func(ctx context.Context) error { return f.copySegments(ctx, archives, anchor, tip.Height) }); err != nil {
+	if err := f.indexDuring(ctx, func(ctx context.Context) error { return f.copyFromArchives(ctx, archives, anchor, tip.Height) }); err != nil {
 		return err
 	}
 	missing := f.listMissingHeights().Intersect(eventlog.HeightRange{Last: tip.Height})
@@ -204,23 +207,39 @@ func (f *Follower) runPass(ctx context.Context) error {
 	return f.Index.AddOldGaps(oldGaps)
 }
 
-// copySegments copies the missing heights up to lastHeight that an archive claims to have.
-func (f *Follower) copySegments(ctx context.Context, archives *upstream.Archives, anchor *archive.Anchor, lastHeight uint64) error {
+// copyFromArchives copies the missing heights up to lastHeight that an archive claims to have. It then asks the mirrors for the
+// rest, because a mirror can have a damaged manifest, or that of a node which has lost its history.
+func (f *Follower) copyFromArchives(ctx context.Context, archives *upstream.Archives, anchor *archive.Anchor, lastHeight uint64) error {
+	heights := eventlog.HeightRange{First: 1, Last: lastHeight}
+	err := f.copySegments(ctx, archives.Claimed.Intersect(heights), claimedWindowFactor, func(window eventlog.HeightRange) error {
+		return f.Index.Archive.Fill(ctx, archives.Reader, anchor, window)
+	})
+	mirrors := f.Source.ListMirrors()
+	if err != nil || len(mirrors) == 0 {
+		return err
+	}
+	reader := archives.SelectSources(mirrors)
+	return f.copySegments(ctx, eventlog.Ranges{heights}, unclaimedWindowFactor, func(window eventlog.HeightRange) error {
+		return f.Index.Archive.FillBeyondClaims(ctx, reader, anchor, window)
+	})
+}
+
+// copySegments calls fillWindow for the missing heights of candidates, newest first.
+func (f *Follower) copySegments(ctx context.Context, candidates eventlog.Ranges, windowFactor uint64, fillWindow func(eventlog.HeightRange) error) error {
 	usualBlockCount := uint64(windowBlocks)
 	if f.Retention > 0 {
 		usualBlockCount = layout.SegmentBlocks
 	}
 	for blockCount := usualBlockCount; ctx.Err() == nil; {
-		claimed := f.listMissingHeights().Overlap(archives.Claimed).Intersect(eventlog.HeightRange{Last: lastHeight})
-		if len(claimed) == 0 {
+		missing := f.listMissingHeights().Overlap(candidates)
+		if len(missing) == 0 {
 			return nil
 		}
-		window := eventlog.HeightRange{Last: claimed[len(claimed)-1].Last}
-		window.First = max(claimed[0].First, layout.GetSegmentHeights(max(window.Last, blockCount)-blockCount+1).First)
+		window := eventlog.HeightRange{Last: missing[len(missing)-1].Last}
+		window.First = max(missing[0].First, layout.GetSegmentHeights(max(window.Last, blockCount)-blockCount+1).First)
 		storedCount := f.Index.Archive.GetSignedRanges().Intersect(window).Count()
-		err := f.Index.Archive.Fill(ctx, archives.Reader, anchor, window)
-		// The window doubles while nothing is served, so a long false claim does not delay the true ones below it.
-		if blockCount *= 2; f.Index.Archive.GetSignedRanges().Intersect(window).Count() > storedCount {
+		err := fillWindow(window)
+		if blockCount *= windowFactor; f.Index.Archive.GetSignedRanges().Intersect(window).Count() > storedCount {
 			blockCount = usualBlockCount
 		}
 		if errors.Is(err, archive.ErrUnavailable) {
@@ -234,7 +253,7 @@ func (f *Follower) copySegments(ctx context.Context, archives *upstream.Archives
 				return nil
 			}
 		}
-		lastHeight = window.First - 1
+		candidates = candidates.Intersect(eventlog.HeightRange{Last: window.First - 1})
 	}
 	return nil
 }

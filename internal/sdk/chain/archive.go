@@ -19,12 +19,18 @@ func (l *Ledger) OpenArchive(location string) (archive.Source, error) {
 	return archive.ParseSource(location, l.Connections.ArchiveClient)
 }
 
-// ListArchiveSources returns the archives of the network file, and then those of its gateways and validators.
-func (l *Ledger) ListArchiveSources() (sources []archive.Source) {
+// ListMirrors returns the archives of the network file.
+func (l *Ledger) ListMirrors() (sources []archive.Source) {
 	for _, url := range l.config.Archives {
 		source, _ := l.OpenArchive(url) // New has validated it.
 		sources = append(sources, source)
 	}
+	return sources
+}
+
+// ListArchiveSources returns the mirrors, and then the archives of the network file's gateways and validators.
+func (l *Ledger) ListArchiveSources() []archive.Source {
+	sources := l.ListMirrors()
 	for _, endpoint := range l.Pool.ListInOrder(nil) {
 		sources = append(sources, archive.NewHTTPSource(endpoint.URL+archive.EndpointPath, endpoint.HTTPClient))
 	}
