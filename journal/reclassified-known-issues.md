@@ -39,7 +39,7 @@ The restored expected failure has the last three rows.
 
 It pays without a payment ID, and the ledger cannot tell its transactions from a wallet's. Release 0.4.0 searches only the blocks before payment IDs
 were accepted, so it misses a later payment. The case has also become wider: 0.3.0 found such a payment once it had executed, and repeated only a pending one
-of an edited row. Now an executed payment of an unchanged row is repeated. `TestKnownBugPayoutRepeatsALatePaymentOfRelease020` shows that.
+of an edited row. Now an executed payment of an unchanged row is repeated. `TestLatePaymentOfRelease020IsNotRepeated` shows that.
 With the released 0.2.0 binary on an upgraded devnet, a row of 1,000 was paid twice, unless the journal of 0.2.0 was beside the file.
 A search without an end would find it, but would make every run read every block again.
 It would also miss the other order, in which 0.2.0 repeats a payment that has a payment ID.

@@ -85,7 +85,12 @@ func (a *attribution) attributeGroup(ctx context.Context, payments map[string]*p
 		if err != nil {
 			return err
 		}
-		switch match := a.findNonce(payment, nonces, previousMatch); {
+		match := a.findNonce(payment, nonces, previousMatch, a.listExpiries(payment, a.IsMemoID))
+		if match < 0 && !a.IsMemoID && (a.AllowRepeats || payment.IsRepeatable) {
+			// No refusal follows, so the payment of a program with another validity must not be missed.
+			match = a.findNonce(payment, nonces, previousMatch, a.listExpiries(payment, true))
+		}
+		switch {
 		case match >= 0:
 			previousMatch = match
 			err = a.assignPayment(owners[match], key, payment)
@@ -138,7 +143,7 @@ func (a *attribution) attributeChangedPayments(ctx context.Context) error {
 	matches := make([]int, len(keys))
 	parallel.ForEach(len(keys), func(index int) {
 		if ctx.Err() == nil {
-			matches[index] = a.findNonce(payments[keys[index]], nonces, 0)
+			matches[index] = a.findNonce(payments[keys[index]], nonces, 0, a.listExpiries(payments[keys[index]], false))
 		}
 	})
 	err = ctx.Err()
@@ -177,24 +182,33 @@ func deriveNonce(text string) protocol.Nonce {
 // deriveNonces returns the nonces that a payment of one of the withdrawals at indexes may have, and that index for each.
 func (a *attribution) deriveNonces(indexes []int) (nonces []protocol.Nonce, owners []int) {
 	for _, index := range indexes {
-		for _, text := range a.ListPaymentIDs(a.withdrawals[index].ID) {
+		id := a.withdrawals[index].ID
+		texts := a.ListPaymentIDs(id)
+		if !slices.Contains(texts, id) {
+			texts = append(slices.Clip(texts), id) // That is the default of package payout.
+		}
+		for _, text := range texts {
 			nonces, owners = append(nonces, deriveNonce(text)), append(owners, index)
 		}
 	}
 	return nonces, owners
 }
 
+// listExpiries returns the last valid heights that payment may have had: with s.Validity or, if isAnyValidity, with any.
+func (s *Search) listExpiries(payment *payment, isAnyValidity bool) heightRange {
+	if isAnyValidity {
+		return heightRange{payment.Height, payment.Height + protocol.GetMaxValidityBlocks(s.Ledger.Schedule().BlockInterval)}
+	}
+	windowEnd := s.computeWindowEnd(payment.Height)
+	return heightRange{windowEnd, windowEnd}
+}
+
 // findNonce returns the index of the one of nonces that payment was signed with, or -1. It begins at startIndex.
-func (s *Search) findNonce(payment *payment, nonces []protocol.Nonce, startIndex int) int {
+func (s *Search) findNonce(payment *payment, nonces []protocol.Nonce, startIndex int, expiries heightRange) int {
 	if s.IsMemoID && payment.HasUnknownNonce {
 		return 0
 	}
 	transaction := s.rebuildTransaction(payment)
-	expiries := heightRange{transaction.ValidUntilHeight, transaction.ValidUntilHeight}
-	if s.IsMemoID {
-		// The memo leaves one candidate, so every length of a signing window can be tried.
-		expiries = heightRange{payment.Height, payment.Height + protocol.GetMaxValidityBlocks(s.Ledger.Schedule().BlockInterval)}
-	}
 	for transaction.ValidUntilHeight = expiries.FirstHeight; transaction.ValidUntilHeight <= expiries.LastHeight; transaction.ValidUntilHeight++ {
 		transaction.Nonce = nonces[0]
 		signedBytes := transaction.AppendSignedBytes(nil)
@@ -218,17 +232,16 @@ func (s *Search) computeWindowEnd(height uint64) uint64 {
 	return (height+blockCount-2)/blockCount*blockCount + 1
 }
 
-// rebuildTransaction returns the transaction that an earlier release builds for executed, without its nonce.
+// rebuildTransaction returns the transaction that an earlier release builds for executed, without its nonce and its expiry.
 func (s *Search) rebuildTransaction(executed *payment) *protocol.Transaction {
 	// An invalid receiver gives another transaction ID, which leaves the payment unattributed.
 	_, receiver, _ := protocol.ParseAnyAddress("receiver", executed.Receiver)
 	payment := protocol.Payment{Receiver: receiver, Denom: executed.Denom, Amount: executed.Amount, Fee: executed.Fee, Memo: executed.Memo}
 	transaction := &protocol.Transaction{
-		NetworkID:        s.Ledger.Identity().NetworkID,
-		LedgerID:         s.Ledger.ID(),
-		Signer:           s.Sender,
-		ValidUntilHeight: s.computeWindowEnd(executed.Height),
-		Operation:        &protocol.Send{Payment: payment},
+		NetworkID: s.Ledger.Identity().NetworkID,
+		LedgerID:  s.Ledger.ID(),
+		Signer:    s.Sender,
+		Operation: &protocol.Send{Payment: payment},
 	}
 	if executed.TimeoutHeight != 0 {
 		transaction.Operation = &protocol.Transfer{Payment: payment, TimeoutHeight: executed.TimeoutHeight}

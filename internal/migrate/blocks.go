@@ -37,7 +37,7 @@ type payment struct {
 	TimeoutHeight uint64          `json:"timeout_height,omitempty"`
 	// HasUnknownNonce makes Search.IsMemoID attribute the payment by its memo alone. Release 0.1.0 used random nonces.
 	HasUnknownNonce bool `json:"unknown_nonce,omitempty"`
-	// IsRepeatable is set by Search.AllowRepeats.
+	// IsRepeatable is set by Search.AllowRepeats, and after Search.LastHeight, where most payments without an ID are made by hand.
 	IsRepeatable bool `json:"repeatable,omitempty"`
 }
 
@@ -65,6 +65,16 @@ func (r heightRange) buildKey() string { return fmt.Sprintf("%016x", r.LastHeigh
 
 func (r heightRange) intersect(other heightRange) heightRange {
 	return heightRange{max(r.FirstHeight, other.FirstHeight), min(r.LastHeight, other.LastHeight)}
+}
+
+// isCoveredBy takes ranges in ascending order.
+func (r heightRange) isCoveredBy(ranges []heightRange) bool {
+	for _, other := range ranges {
+		if other.FirstHeight <= r.FirstHeight {
+			r.FirstHeight = max(r.FirstHeight, other.LastHeight+1)
+		}
+	}
+	return r.isEmpty()
 }
 
 // listUnreadRanges returns the parts of heights whose payments the store lacks, in ascending order.
@@ -187,7 +197,11 @@ func (s *Search) readPayments(ctx context.Context, heights heightRange, commit f
 		payments, uncommittedHeight, commitTime = nil, nextHeight, time.Now()
 		return err
 	}
-	for block, err := range s.Ledger.ReadEvents(ctx, heights.FirstHeight, heights.LastHeight, paymentEventKinds...) {
+	kinds := paymentEventKinds
+	if heights.LastHeight > s.LastHeight {
+		kinds = append(slices.Clone(kinds), protocol.EventPaymentsRecorded)
+	}
+	for block, err := range s.Ledger.ReadEvents(ctx, heights.FirstHeight, heights.LastHeight, kinds...) {
 		if err != nil {
 			return cmp.Or[error](commitPayments(), &UnreadBlockError{Height: nextHeight, err: err})
 		}
@@ -203,10 +217,14 @@ func (s *Search) readPayments(ctx context.Context, heights heightRange, commit f
 	return commitPayments()
 }
 
-// appendPayments appends the sender's payments in block, without the announcements of release 0.3.0.
+// appendPayments appends the sender's payments in block, without the announcements of release 0.3.0 and those with a payment ID.
 func (s *Search) appendPayments(payments []*payment, block *chain.Block) ([]*payment, error) {
 	sender := s.Sender.Address()
+	hasPaymentID := listRecordedTransactions(block, sender)
 	addPayment := func(id protocol.Hash, destination *chain.Ledger, executed protocol.Payment, timeoutHeight uint64) {
+		if hasPaymentID[id] {
+			return
+		}
 		withdrawal := Withdrawal{
 			Receiver: protocol.FormatAddress(destination.ID(), executed.Receiver),
 			Coin:     protocol.Coin{Denom: executed.Denom, Amount: executed.Amount},
@@ -215,6 +233,7 @@ func (s *Search) appendPayments(payments []*payment, block *chain.Block) ([]*pay
 		payments = append(payments, &payment{
 			Withdrawal: withdrawal, TransactionID: id, Height: block.Height(), Fee: executed.Fee, TimeoutHeight: timeoutHeight,
 			HasUnknownNonce: block.Header.Trailer.Version() == protocol.Version1 || block.Height() == block.Header.Trailer.ActivationHeight,
+			IsRepeatable:    block.Height() > s.LastHeight,
 		})
 	}
 	transfers := statement.JoinTransfers(block.Events)
@@ -243,6 +262,19 @@ func (s *Search) appendPayments(payments []*payment, block *chain.Block) ([]*pay
 		}
 	}
 	return payments, nil
+}
+
+// listRecordedTransactions returns the set of the transactions of sender in block that have a payment ID.
+func listRecordedTransactions(block *chain.Block, sender protocol.Address) map[protocol.Hash]bool {
+	isRecorded := make(map[protocol.Hash]bool)
+	for _, event := range chain.SelectEvents[*protocol.PaymentsRecorded](block) {
+		for _, record := range event.Payments {
+			if record.Sender == sender {
+				isRecorded[record.TransactionID] = true
+			}
+		}
+	}
+	return isRecorded
 }
 
 // putPayments stores those of payments whose withdrawal is unknown.

@@ -1,8 +1,8 @@
 // Package migrate holds everything that payers need to know about releases 0.1.0 to 0.3.0: their payout stores, journals
 // and exchange databases, and the payments that they made.
 //
-// Those releases paid without payment IDs, so the ledger cannot refuse a repetition of one of their payments. All such
-// payments are below the first height that accepts payment IDs. A Search reads that fixed range once per store, and says
+// Those releases paid without payment IDs, so the ledger cannot refuse a repetition of one of their payments. Nearly all
+// such payments are below the first height that accepts payment IDs. A Search reads each block once per store, and says
 // for each withdrawal whether an earlier release has paid it. A network that began at protocol version 4 has no such
 // range, and never runs a Search.
 //

@@ -59,6 +59,9 @@ type Search struct {
 	OnHistory      func(height, lastHeight uint64)
 	OnGap          func(firstHeight, lastHeight uint64)
 	OnLongSearch   func(withdrawalCount, paymentCount int)
+
+	// hasPaid caches a true result of hasEarlierPayments.
+	hasPaid bool
 }
 
 // Finding is what earlier releases did for one withdrawal ID.
@@ -114,6 +117,17 @@ func (s *Search) FindPayments(ctx context.Context, withdrawals []Withdrawal) (fi
 		searched.FirstHeight = searched.LastHeight + 1
 	}
 	gaps, historyErr := s.readBlocks(ctx, searched)
+	hasPaid, err := s.hasEarlierPayments()
+	if late := (heightRange{max(searched.FirstHeight, s.LastHeight+1), tip.Height()}); err == nil && hasPaid && historyErr == nil && !s.SkipHistory {
+		var lateGaps []heightRange
+		if err = s.skipIdleBlocks(ctx, late); err == nil {
+			lateGaps, historyErr = s.readBlocks(ctx, late)
+		}
+		gaps, searched.LastHeight = append(gaps, lateGaps...), tip.Height()
+	}
+	if err != nil {
+		return nil, nil, err
+	}
 	// A caller with OnGap may continue despite unread blocks, so it must learn all that the other blocks show.
 	isBestEffort := s.OnGap != nil && historyErr != nil
 	if historyErr == nil && tip.Height() < s.LastHeight {
@@ -127,9 +141,7 @@ func (s *Search) FindPayments(ctx context.Context, withdrawals []Withdrawal) (fi
 		if err != nil {
 			return err
 		}
-		unread = slices.DeleteFunc(unread, func(heights heightRange) bool {
-			return slices.ContainsFunc(gaps, func(gap heightRange) bool { return gap.intersect(heights) == heights })
-		})
+		unread = slices.DeleteFunc(unread, func(heights heightRange) bool { return heights.isCoveredBy(gaps) })
 		if len(unread) > 0 {
 			historyErr = cmp.Or(historyErr, fmt.Errorf("%w: the store has lost block %d", sdkerr.ErrUnavailable, unread[0].FirstHeight))
 		}

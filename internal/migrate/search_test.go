@@ -383,3 +383,15 @@ func TestReadRangeLeavesEveryOtherHeightUnread(t *testing.T) {
 		return nil
 	}))
 }
+
+// A Go program of release 0.3.0 derived the nonce from the exact ID by default, and could choose its validity.
+func TestPaymentOfAGoProgramIsNotTakenForARepeat(t *testing.T) {
+	s := startSearchTest(t)
+	exact, shorter := newWithdrawal("W-2", 1), newWithdrawal("w-1", 10)
+	exactID, shorterID := s.executeSend(exact), s.executeSend(shorter)
+	s.AllowRepeats = true
+	s.requirePaid(exact, exact, exactID)
+	s.Validity = time.Minute
+	s.requireUnpaid(newWithdrawal("other", 10))
+	s.requirePaid(shorter, shorter, shorterID)
+}

@@ -43,24 +43,20 @@ func NewHistoryPrinter(app *console.Application, ledger *client.Ledger) func(hei
 // findEarlierUses returns what payout of a release without payment IDs has paid for the ID. Unless isEnded, which says that the
 // result may be reported as proof that nothing was paid, it omits an unreachable other ledger and a search that lacks the key.
 func (l *PaymentLookup) findEarlierUses(ctx context.Context, isEnded bool) (uses []paytext.Use) {
-	if l.earlier == nil {
-		l.earlier = make(map[string][]paytext.Use)
+	if l.IsShared || (l.PublicKey == nil && (!isEnded || l.SkipHistory)) {
+		return nil
 	}
 	for _, ledger := range []*client.Ledger{l.Ledger, l.Ledger.Counterparty()} {
-		if ledger.Identity().GenesisVersion >= protocol.Version4 || l.IsShared || (l.PublicKey == nil && (!isEnded || l.SkipHistory)) {
+		if l.isNewNetwork || slices.Contains(l.unpaidLedgers, ledger) {
 			continue
 		}
-		found, isKnown := l.earlier[ledger.ID()]
-		var err error
-		if !isKnown {
-			found, err = l.searchEarlier(ctx, ledger)
-		}
+		found, err := l.searchEarlier(ctx, ledger)
 		if errors.Is(err, client.ErrHistoryPruned) {
 			err = fmt.Errorf("%w; list a gateway that has the blocks, or pass --history ignore if payout of an earlier release has not paid this ID", err)
 		}
 		switch uses = append(uses, found...); {
 		case err == nil && len(found) == 0:
-			l.earlier[ledger.ID()] = nil
+			l.unpaidLedgers = append(l.unpaidLedgers, ledger)
 		case err == nil:
 		case ledger != l.Ledger && !isEnded && len(uses) == 0 && errors.Is(err, client.ErrUnavailable):
 			l.printSkipped(err)
@@ -73,15 +69,15 @@ func (l *PaymentLookup) findEarlierUses(ctx context.Context, isEnded bool) (uses
 
 // searchEarlier has a store of its own, so that it never locks out a run of payout. A store of release 0.3.0 initializes it.
 func (l *PaymentLookup) searchEarlier(ctx context.Context, ledger *client.Ledger) ([]paytext.Use, error) {
-	if l.PublicKey == nil {
+	firstHeight, err := migrate.QueryFirstPaymentIDHeight(ctx, chain.Unwrap(ledger))
+	switch l.isNewNetwork = firstHeight == 1; {
+	case l.isNewNetwork, errors.Is(err, migrate.ErrUpgradeRequired): // The lookup of the payment ID reports the latter.
+		return nil, nil
+	case err != nil:
+		return nil, err
+	case l.PublicKey == nil:
 		return nil, console.NewExitError(console.ExitUndetermined,
 			errors.New("an earlier release may have paid the ID, and only the sender's public key reveals that; pass --key, or --history ignore"))
-	}
-	firstHeight, err := migrate.QueryFirstPaymentIDHeight(ctx, chain.Unwrap(ledger))
-	if errors.Is(err, migrate.ErrUpgradeRequired) {
-		return nil, nil // The lookup of the payment ID reports that.
-	} else if err != nil {
-		return nil, err
 	}
 	networkID, sender := ledger.Identity().NetworkID, protocol.FormatAddress(ledger.ID(), l.Sender)
 	directory, err := payoutfile.CreateStateDirectory(networkID)

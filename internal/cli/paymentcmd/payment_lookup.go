@@ -32,8 +32,9 @@ type PaymentLookup struct {
 	// SkipHistory is set by --history ignore.
 	SkipHistory bool
 
-	// earlier has, by ledger ID, a complete result of searchEarlier.
-	earlier map[string][]paytext.Use
+	// unpaidLedgers has those on which no earlier release has used the ID. isNewNetwork means that none can have.
+	unpaidLedgers []*client.Ledger
+	isNewNetwork  bool
 }
 
 func newPaymentLookup(app *console.Application, ledger *client.Ledger, signer crypto.Signer, identifier string, skipHistory bool) *PaymentLookup {
