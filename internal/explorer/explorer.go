@@ -60,6 +60,8 @@ type ledger struct {
 	totalsPath   string
 	// denoms is the latest list that was obtained, so that symbols and pauses outlast an outage.
 	denoms atomic.Pointer[[]protocol.DenomStatus]
+	// firstPaymentIDHeight is 0 until it is known.
+	firstPaymentIDHeight atomic.Uint64
 }
 
 // New returns the explorer of pair. It keeps one file of totals per ledger in directory.

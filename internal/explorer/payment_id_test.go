@@ -28,6 +28,14 @@ func TestPaymentIsFoundBySenderAndID(t *testing.T) {
 	require.Equal(t, n.sender, n.waitForDetail(cancel.ID.String(), "^a cancel used the payment ID").Cancel.Sender)
 	require.Equal(t, client.StateCancelled, getDocument(paymentPath+"withdrawn").State)
 	require.Equal(t, paid.ID, getDocument(paymentPath+"paid").ID)
+	require.Equal(t, paid.ID, getDocument(paymentPath+"paid%20").ID)
+	require.Equal(t, paid.ID, getDocument(paymentPath+protocol.DerivePaymentID("paid").String()).ID)
+
+	// This is how release 0.4.0 has left a row of payout after a late cancel.
+	_, err = n.Kestrel.CancelPayment(ctx, key.Signer(), client.CancelRequest{ID: "PAID", FeeDenom: "uusd", ExactID: true})
+	require.NoError(t, err)
+	require.Equal(t, paid.ID, getDocument(paymentPath+"PAID").ID)
+	require.Equal(t, client.StateUnknown, getDocument(paymentPath+"WITHDRAWN").State)
 
 	getLoser := func() transactionResponse {
 		signed, err := n.Kestrel.SignTransfer(ctx, key, request)
@@ -37,6 +45,7 @@ func TestPaymentIsFoundBySenderAndID(t *testing.T) {
 		return getDocument("transactions/" + reference.String())
 	}
 	require.Equal(t, paid.ID, getLoser().ID)
+	require.Contains(t, getLoser().Detail, "never executed")
 	request.Memo = "different"
 	conflict := getLoser()
 	require.Equal(t, client.StateConflict, conflict.State)

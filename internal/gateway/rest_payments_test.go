@@ -38,6 +38,9 @@ func (d *gatewayDevnet) testRESTPayments(t *testing.T, rest *restClient) {
 
 	// Every answer about a loser names the winner.
 	winnerID := paid.ID().String()
+	defer func() { // This is how payout and the custody service spell the ID.
+		require.Equal(t, winnerID, rest.getObject(http.StatusOK, "%s?id=%s", path, url.QueryEscape("INVOICE/7 &?"))["id"])
+	}()
 	final := readFinalState(readRepeated)
 	require.Equal(t, []any{winnerID, "acknowledged"}, []any{final["id"], final["state"]})
 	require.Equal(t, winnerID, rest.submitTransaction(http.StatusAccepted, repeated)["id"])

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/proofrelay/proofrelay/internal/sdk/chain"
+	"github.com/proofrelay/proofrelay/internal/sdk/paytext"
 	"github.com/proofrelay/proofrelay/internal/sdk/txstatus"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -26,6 +27,10 @@ func DescribeStatus(ledger *chain.Ledger, status *txstatus.Status, conditions Co
 		}
 		return "never executed, and expired or its sequence is used; signing a replacement is safe"
 	case txstatus.StateExecuted:
+		if claim := paytext.NewUse(paytext.Slot{}, status, nil); claim.Kind == paytext.UseClaim {
+			return fmt.Sprintf("finalized at %s height %d; it pays nobody, and only reserves its ID for payment ID %s of %s",
+				ledger.ID(), status.Included.Height, claim.Target.PaymentID, claim.Target.LedgerID)
+		}
 		return fmt.Sprintf("finalized at %s height %d", ledger.ID(), status.Included.Height)
 	case txstatus.StateSaved:
 		waiting := waitingTransfer{Conditions: conditions, destination: ledger.Counterparty(), status: status}

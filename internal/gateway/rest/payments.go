@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 
 	"connectrpc.com/connect"
 
 	"github.com/proofrelay/proofrelay/internal/gateway/mirror"
 	"github.com/proofrelay/proofrelay/internal/gateway/submit"
+	"github.com/proofrelay/proofrelay/internal/sdk/paytext"
 	"github.com/proofrelay/proofrelay/internal/sdk/txstatus"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -27,38 +29,78 @@ func (a *API) getPayment(request *http.Request) (*transactionBody, error) {
 	if err != nil {
 		return nil, err
 	}
-	id, err := readPaymentID(newQueryReader(request))
+	exact, normalized, err := readPaymentIDs(newQueryReader(request))
 	if err != nil {
 		return nil, err
 	}
-	use, err := ledger.FindPayment(request.Context(), sender, id)
+	if normalized.IsZero() {
+		return a.describePaymentID(request.Context(), ledger, sender, exact)
+	}
+	bodies := make(map[protocol.PaymentID]*transactionBody)
+	for _, id := range slices.Compact([]protocol.PaymentID{exact, normalized}) {
+		if bodies[id], err = a.describePaymentID(request.Context(), ledger, sender, id); err != nil {
+			return nil, err
+		}
+	}
+	verdict := paytext.Decide(&paytext.Evidence{
+		Exact: bodies[exact].convertToUse(sender), Normalized: bodies[normalized].convertToUse(sender),
+		ValidityBlocks: protocol.GetMaxValidityBlocks(ledger.Source.Ledger.Schedule().BlockInterval),
+	}, nil)
+	switch verdict.State {
+	case paytext.StateOpen:
+		return bodies[verdict.Target.PaymentID], nil
+	case paytext.StateClosing, paytext.StateReserved:
+		return &transactionBody{LedgerID: ledger.ID(), State: string(txstatus.StateUnknown), PaymentID: exact}, nil
+	default:
+		return bodies[verdict.Use.PaymentID], nil
+	}
+}
+
+// convertToUse takes a result of describePaymentID.
+func (b *transactionBody) convertToUse(sender protocol.Address) paytext.Use {
+	status := &txstatus.Status{ID: b.ID, State: txstatus.State(b.State), Kind: b.content.Kind}
+	status.Packet.Sender, status.Packet.Receiver, status.Packet.Amount, status.Packet.Memo = sender, b.content.Receiver, b.content.Amount, b.content.Memo
+	switch {
+	case b.State == stateUnused:
+		status.UnusedHeight = b.unusedHeight
+	case b.Included != nil:
+		status.Included.Height = b.Included.Height
+	default:
+		status.Included.Height = 1 // Its contents are unknown, so it counts as a payment.
+	}
+	return paytext.NewUse(paytext.Slot{LedgerID: b.LedgerID, PaymentID: b.PaymentID}, status, nil)
+}
+
+func (a *API) describePaymentID(ctx context.Context, ledger *mirror.Ledger, sender protocol.Address, id protocol.PaymentID) (*transactionBody, error) {
+	use, err := ledger.FindPayment(ctx, sender, id)
 	if err != nil {
 		return nil, err
 	}
 	if use.Record != nil {
-		return a.describeUse(request.Context(), ledger, use)
+		return a.describeUse(ctx, ledger, use)
 	}
-	body := &transactionBody{LedgerID: ledger.ID(), State: stateUnused, PaymentID: id, Header: use.Header.Encoded}
+	body := &transactionBody{LedgerID: ledger.ID(), State: stateUnused, PaymentID: id, Header: use.Header.Encoded, unusedHeight: use.Header.Height()}
 	for _, lookup := range use.Lookups {
 		body.Lookups = append(body.Lookups, lookupBody{Height: lookup.GetHeight(), PublicKey: lookup.GetPublicKey(), Signature: lookup.GetSignature()})
 	}
 	return body, nil
 }
 
-// readPaymentID finishes reading parameters.
-func readPaymentID(parameters *queryReader) (protocol.PaymentID, error) {
+// readPaymentIDs finishes reading parameters. normalized is zero if they have a payment ID instead of its text.
+func readPaymentIDs(parameters *queryReader) (exact, normalized protocol.PaymentID, err error) {
 	identifier, hexadecimal := parameters.readOptional("id"), parameters.readOptional("payment_id")
 	if (identifier == nil) == (hexadecimal == nil) {
 		parameters.rejectValue("query", "", "either id or payment_id")
 	}
-	switch err := parameters.finishReading(); {
+	switch err = parameters.finishReading(); {
 	case err != nil:
-		return protocol.PaymentID{}, err
 	case identifier != nil:
-		return txstatus.DerivePaymentID(*identifier)
+		exact, err = txstatus.DerivePaymentID(*identifier)
+		normalized = protocol.DerivePaymentID(paytext.NormalizeID(*identifier))
 	default:
-		return protocol.ParsePaymentID("payment_id", *hexadecimal)
+		exact, err = protocol.ParsePaymentID("payment_id", *hexadecimal)
 	}
+	return exact, normalized, err
 }
 
 // describeUse returns the state of the transaction that used a payment ID.

@@ -40,6 +40,8 @@ type transactionBody struct {
 	Winner       *transactionBody   `json:"winner,omitempty"`
 	// content is set with Included.
 	content protocol.PaymentContent
+	// unusedHeight is set with stateUnused.
+	unusedHeight uint64
 }
 
 type paymentBody struct {
