@@ -14,8 +14,10 @@ import { Ledger } from "./ledger.ts";
 import { Lookup } from "./lookup.ts";
 import { getNextSlotTime, type Network, parseGatewayOperators, parseUrls, selectRoute } from "./network.ts";
 import { Operators } from "./operators.ts";
-import { completePayment } from "./pay.ts";
+import { completePayment, type Payment } from "./pay.ts";
 import { derivePaymentId } from "./payment-id.ts";
+import { AmbiguousIdError, hasTwoSpellings, SpelledPayment } from "./payment-spellings.ts";
+import { isClaim } from "./payment-text.ts";
 import { findPayment, getPaymentStatus, type Intent, type LedgerPair, PaymentWaiter } from "./payment-wait.ts";
 import type { WebSocketClass } from "./socket.ts";
 import { type Denom, verifyBalances } from "./state.ts";
@@ -53,7 +55,7 @@ export interface CallOptions {
 }
 
 export interface PaymentRequest extends UnusualOptions, FeeOptions {
-  /** The caller's exact identifier, such as a withdrawal's UUID. The paying ledger executes at most one transaction per signer and id. */
+  /** The caller's identifier, such as a withdrawal's UUID. The paying ledger executes at most one transaction per signer and id. */
   id?: string;
   /** Its prefix selects the ledger that credits the payment. */
   receiver: string;
@@ -77,13 +79,22 @@ export interface TransferRequest extends PaymentRequest {
   timeoutMs?: number;
 }
 
-export interface PayRequest extends TransferRequest {
+export interface SpellingOptions {
+  /**
+   * Ignores the normalized spelling of id, under which `proofrelay payout` and the custody service pay. Without it, a call reports
+   * their payment of id, and throws PaymentConflictError if a payment of that spelling may belong to this id or to another. Set it
+   * if "Ab" and "ab" are different payments, and neither program uses the key.
+   */
+  exactId?: boolean;
+}
+
+export interface PayRequest extends TransferRequest, SpellingOptions {
   /** The ledger that pays. The payment is a send if the receiver is on it. Each ledger has its own IDs. */
   ledgerId: string;
   id: string;
 }
 
-export interface CancelRequest extends UnusualOptions, FeeOptions {
+export interface CancelRequest extends UnusualOptions, FeeOptions, SpellingOptions {
   /** These two are those of the payment. */
   ledgerId: string;
   id: string;
@@ -220,28 +231,52 @@ export class Client {
     const { id: receiverLedgerId } = ledgers[isSend ? 0 : 1];
     const receiver = formatAddress(receiverLedgerId, parseReceiver(request, receiverLedgerId));
     const content = { receiver, denom: request.denom, amount: request.amount, memo: request.memo ?? "", channelId: isSend ? undefined : (request.channelId ?? 0n) };
-    const signPayment = () => (isSend ? this.signSend(signer, request, options) : this.signTransfer(signer, request, options));
-    return completePayment(ledgers, { ...describeId(signer, request), content, hasFixedFee: request.fee !== undefined, signTransaction: signPayment }, options);
+    const createPayment = (id: string): Payment => {
+      const signPayment = () => (isSend ? this.signSend(signer, { ...request, id }, options) : this.signTransfer(signer, { ...request, id }, options));
+      return { ...describeId(signer, { ...request, id }), content, hasFixedFee: request.fee !== undefined, signTransaction: signPayment };
+    };
+    const payment = createPayment(request.id);
+    if (request.exactId || !hasTwoSpellings(request.id)) return completePayment(ledgers, payment, options);
+    const createCancel = (id: string) => this.#createCancel(signer, { ledgerId: request.ledgerId, id, feeDenom: request.denom, maxFeeMultiple: request.maxFeeMultiple }, options);
+    return new SpelledPayment(ledgers, payment.sender, request.id, options).completeText(createCancel, createPayment);
   }
 
   /**
    * Uses request.id for a transaction that pays nobody, unless a payment uses it first. It returns the status of whichever
-   * did: `cancelled`, or else the current state of the payment. Its errors are those of pay, except PaymentConflictError.
+   * did: `cancelled`, or else the current state of the payment. An id with two spellings takes two cancels. Its errors are those
+   * of pay, but it throws PaymentConflictError only as exactId describes, or if the id is reserved for the other ledger.
    */
   async cancelPayment(signer: Signer, { ...request }: CancelRequest, options: Omit<WaitOptions, "until"> = {}): Promise<Status> {
-    const cancel = { ...describeId(signer, request), hasFixedFee: request.fee !== undefined, signTransaction: () => this.signCancel(signer, request, options) };
-    return completePayment(selectRoute(this.#ledgers, request.ledgerId), cancel, { ...options, until: "saved" }).catch((error: unknown) => {
-      if (!(error instanceof PaymentConflictError)) throw error;
+    const ledgers = selectRoute(this.#ledgers, request.ledgerId);
+    const createCancel = (id: string) => this.#createCancel(signer, { ...request, id }, options);
+    const cancel = createCancel(request.id);
+    const waitOptions = { ...options, until: "saved" } as const;
+    const result =
+      request.exactId || !hasTwoSpellings(request.id)
+        ? completePayment(ledgers, cancel, waitOptions)
+        : new SpelledPayment(ledgers, cancel.sender, request.id, waitOptions).completeText(createCancel);
+    return result.catch((error: unknown) => {
+      if (!(error instanceof PaymentConflictError) || error instanceof AmbiguousIdError || isClaim(error.winner)) throw error;
       return error.winner;
     });
   }
 
-  /** Returns the proven status of the transaction of sender that used id, or `unused`. Only cancelPayment rules out a later payment. */
-  async findPayment(sender: string, id: string, { signal }: CallOptions = {}): Promise<Status | UnusedId> {
+  #createCancel(signer: Signer, request: CancelRequest, options: CallOptions): Payment {
+    return { ...describeId(signer, request), hasFixedFee: request.fee !== undefined, signTransaction: () => this.signCancel(signer, request, options) };
+  }
+
+  /**
+   * Returns the proven status of the payment that sender has made for id, or of its cancel, or `unused`. Only cancelPayment rules out
+   * a later payment. It is `unknown` while only one of two spellings is cancelled or refunded. PaymentConflictError is as for cancelPayment.
+   */
+  async findPayment(sender: string, id: string, { signal, exactId }: CallOptions & SpellingOptions = {}): Promise<Status | UnusedId> {
     const { ledgerId, address } = parseAddress(sender);
     const ledgers = selectRoute(this.#ledgers, ledgerId);
     const intent = { sender: formatAddress(ledgerId, address), paymentId: derivePaymentId(id) };
-    return (await Promise.all([findPayment(ledgers, intent, signal), ledgers[0].payments.checkActivation(signal)]))[0];
+    const lookup = exactId || !hasTwoSpellings(id) ? findPayment(ledgers, intent, signal) : new SpelledPayment(ledgers, intent.sender, id, { signal }).findStatus();
+    const [found] = await Promise.all([lookup, ledgers[0].payments.checkActivation(signal)]);
+    if (found.state !== "unused" && isClaim(found)) throw new PaymentConflictError(found);
+    return found;
   }
 
   /** Returns the fee and the arrival time of a payment. Pass that fee when signing, so that the user pays what was shown. */

@@ -1,6 +1,6 @@
 export { type DisplayUnit, formatAmount, parseAmount } from "./amount.ts";
 export { type Checkpoint, importCheckpoint } from "./checkpoint.ts";
-export { type Balances, type CallOptions, type CancelRequest, Client, type ClientOptions, type PaymentRequest, type PayRequest, type Quote, type QuoteRequest, type TransferRequest } from "./client.ts";
+export { type Balances, type CallOptions, type CancelRequest, Client, type ClientOptions, type PaymentRequest, type PayRequest, type Quote, type QuoteRequest, type SpellingOptions, type TransferRequest } from "./client.ts";
 export type { FeeOptions } from "./fee.ts";
 export type { Deposit, DepositPage, FollowOptions } from "./deposits.ts";
 export { deriveSeed } from "./derive.ts";

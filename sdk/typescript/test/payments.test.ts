@@ -36,8 +36,25 @@ await test("payment IDs on a devnet", { timeout: 600_000 }, async (context) => {
     assert.deepEqual(await client.findPayment(sender.toUpperCase(), paid.id), paidStatus);
     assert.deepEqual(await cancel(paid), paidStatus);
     assert.deepEqual(await getReceived(paid), [paid.amount]);
-    assert.equal((await client.findPayment(sender, paid.id.toUpperCase())).state, "unused");
+    assert.equal((await client.findPayment(sender, paid.id.toUpperCase(), { exactId: true })).state, "unused");
     assert.equal((await client.findPayment(createReceiver("kestrel"), paid.id)).state, "unused");
+  });
+
+  await context.test("an ID that differs from a paid one only in spelling never passes as that payment", async () => {
+    const respelled = { ...paid, id: paid.id.toUpperCase() };
+    for (const call of [() => client.pay(alice, respelled, { signal }), () => cancel(respelled), () => client.findPayment(sender, respelled.id)]) {
+      await assert.rejects(call, { name: "PaymentConflictError", message: /exactId/ });
+    }
+    const separate = await client.pay(alice, { ...respelled, receiver: createReceiver("kestrel"), exactId: true }, { signal });
+    assert.equal(separate.paymentId, sdk.derivePaymentId(respelled.id));
+  });
+
+  await context.test("a cancel of one spelling is no result until the other is cancelled too", async () => {
+    const request = { ...createRequest("kestrel"), id: `W-${randomUUID()}` };
+    await client.cancelPayment(alice, { ledgerId: "kestrel", id: request.id, feeDenom: "ukes", exactId: true }, { signal });
+    assert.equal((await client.findPayment(sender, request.id)).state, "unknown");
+    assert.equal((await client.pay(alice, request, { signal })).state, "cancelled");
+    assert.equal((await client.findPayment(sender, request.id.toLowerCase())).state, "cancelled");
   });
 
   await context.test("other content is a conflict, also if it could not be signed or paid", async () => {
