@@ -132,6 +132,40 @@ func TestPaymentsOnDevnet(t *testing.T) {
 		require.Equal(t, client.StateCancelled, verified.Status.State)
 	})
 
+	runParallel("a slow signer's first transactions are submitted before it signs the rest", func(t *testing.T, w *testWallet) {
+		var requests []client.TransferRequest
+		for index := range 20 {
+			requests = append(requests, w.newPaymentRequest(fmt.Sprint("slow signer ", index)))
+		}
+		var signedCounts []int
+		_, err := w.source.PayAll(w.ctx, struct{ crypto.Signer }{signer}, requests, client.PayAllOptions{
+			Until: client.StateSaved,
+			OnSigned: func(_ context.Context, indexes []int, _ []protocol.SignedTransaction) error {
+				signedCounts = append(signedCounts, len(indexes))
+				return nil
+			},
+		})
+		require.NoError(t, err)
+		require.Less(t, signedCounts[0], len(requests))
+	})
+
+	runParallel("an ID that differs from a paid one only in spelling never passes as that payment", func(t *testing.T, w *testWallet) {
+		request := w.newPaymentRequest("ab")
+		_, err := w.source.Pay(w.ctx, signer, request, untilCredited)
+		require.NoError(t, err)
+		request.ID = "aB"
+		_, err = w.source.Pay(w.ctx, signer, request, untilCredited)
+		require.ErrorIs(t, err, client.ErrPaymentConflict)
+		_, err = w.source.CancelPayment(w.ctx, signer, client.CancelRequest{ID: request.ID, FeeDenom: "uusd"})
+		require.ErrorIs(t, err, client.ErrPaymentConflict)
+		_, err = w.source.FindPayment(w.ctx, n.key.Address(), request.ID)
+		require.ErrorIs(t, err, client.ErrPaymentConflict)
+		request.ExactID = true
+		_, err = w.source.Pay(w.ctx, signer, request, untilCredited)
+		require.NoError(t, err)
+		w.requireReceived(t, 14)
+	})
+
 	runParallel("payments in flight finish while the signer is unavailable", func(t *testing.T, w *testWallet) {
 		loop := w.source.NewPaymentLoop(&singleUseSigner{Signer: signer})
 		requests := []client.TransferRequest{w.newPaymentRequest(t.Name() + "/signed"), w.newPaymentRequest(t.Name() + "/unsigned")}

@@ -149,3 +149,19 @@ func TestCheckWaitsThroughAnOutage(t *testing.T) {
 	require.NoError(t, err)
 	p.requireSpent(1 + paymentFee)
 }
+
+func TestEachPrunedRowNamesItsOwnPaymentID(t *testing.T) {
+	p := startPayoutTest(t)
+	withdrawals := []Withdrawal{newWithdrawal("1", "kestrel", 1), newWithdrawal("2", "kestrel", 10)}
+	p.requireState(p.openPayer(), StatePaid, withdrawals...)
+	tip, err := p.Ledger.GetTip(p.ctx)
+	require.NoError(t, err)
+	_, err = p.Ledger.WaitForBlock(p.ctx, tip.Height()+3)
+	require.NoError(t, err)
+	p.wrapTransport(func(honest http.RoundTripper) http.RoundTripper { return eventDenyingTransport{honest} })
+	entries, err := p.openPayer().Pay(p.ctx, withdrawals, nil)
+	require.NoError(t, err)
+	for _, entry := range entries {
+		require.ErrorContains(t, entry.Failure, protocol.DerivePaymentID(entry.ID).String())
+	}
+}

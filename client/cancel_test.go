@@ -1,0 +1,54 @@
+package client_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/cli/paymentcmd"
+	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+func TestCancelUsesBothSpellingsInOneBlock(t *testing.T) {
+	n := startNetwork(t)
+	n.publishFirstBlocks()
+	ctx, cancel := context.WithCancel(n.ctx)
+	result := make(chan error)
+	go func() {
+		_, err := n.kestrel.sdk.CancelPayment(ctx, senderKey.Signer(), client.CancelRequest{ID: "INV-7", FeeDenom: n.config.Ledgers[0].Denoms[0].Name})
+		result <- err
+	}()
+	require.Eventually(t, func() bool {
+		isPooled := make(map[protocol.PaymentID]bool)
+		for _, signed := range listPooled(n.kestrel.validators...) {
+			transaction, _ := protocol.DecodeTransaction(signed)
+			isPooled[transaction.PaymentID] = true
+		}
+		return isPooled[protocol.DerivePaymentID("INV-7")] && isPooled[protocol.DerivePaymentID("inv-7")]
+	}, testTimeout, 10*time.Millisecond)
+	cancel()
+	require.ErrorIs(t, <-result, context.Canceled)
+}
+
+func TestFeeDenomCoversTheEstimate(t *testing.T) {
+	n := startNetwork(t)
+	n.publishFirstBlocks()
+	balances, err := n.kestrel.sdk.GetBalances(n.ctx, senderKey.Address())
+	require.NoError(t, err)
+	first, second := balances.Coins[0].Denom, balances.Coins[1].Denom
+	n.Kestrel.UpdateDenom(second, func(denom *protocol.DenomParameters) { denom.MinimumFee = protocol.NewAmount(1) })
+	n.publishBlocks()
+	// The balance covers this many minimum fees of the first denom twice, but not four times.
+	const feeCount = ledgertest.InitialBalance / ledgertest.MinimumFee / 2
+	for feeClass, expected := range map[int64]string{0: first, 2: second} {
+		for _, validator := range n.kestrel.validators {
+			validator.feeClass.Store(feeClass)
+		}
+		n.openClient()
+		require.Equal(t, expected, paymentcmd.SelectFeeDenom(n.ctx, n.kestrel.sdk, senderKey.Address(), feeCount, 0))
+	}
+}
