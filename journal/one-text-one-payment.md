@@ -27,6 +27,20 @@ Two refinements came from asking what users of uppercase IDs would see:
 - If "not paid" always needed N to be used, every refund of an uppercase ID, and every cancel by an SDK of 0.4.0, would stay undetermined forever. Once E has ended nobody can claim it, so N counts as closed a maximum validity later. Payers of N never use that shortcut.
 - A payment of N without a claim is either a row of 0.4.0 or an SDK's payment of another text, and no event tells which. The SDKs fail with a conflict there. `ExactID` gives the behavior of 0.4.0.
 
+## Measured cost
+
+One row of `payout`, started just after a block of the paying ledger, on a devnet with one validator per ledger and the default intervals of 2 s and 12 s. All three repeats of each row agreed to 0.1 s. The first payment was timed once. The fee of a payment is 6.
+
+| Row | Kestrel pays | Osprey pays | Fees |
+|---|---|---|---|
+| Release 0.4.0, uppercase ID | 2 s | 12 s | 6 |
+| Normalized ID, from the home ledger | 2 s | 12 s | 6 |
+| Uppercase ID, from the home ledger | 4 s | 24 s | 12 |
+| Normalized ID, from the other ledger | 12 s | 12 s | 6 on each ledger |
+| The key's first payment | 24 s | 24 s | 12 |
+
+A claim on Osprey delays a row of Kestrel by up to 12 s, depending on the phase. `payout` no longer pays while the other ledger is unreachable, even with `--ledger`.
+
 ## The model
 
 `model_test.go` runs the real `Decide` in every interleaving of every three programs, out of nine kinds on either ledger, with one or two spellings, each home ledger or none, arbitrarily stale reads, delayed transactions and refunds.
