@@ -29,3 +29,15 @@ Only a ledger rule could collect its fee. The pool can keep it from [displacing 
 | While many sequences fail, admit successors of a payment with an ID only into spare capacity | Chosen too. That sender was then refused in none. |
 
 The raised rate never exceeds a limit of the machines, because failed transactions do load them. Both rules begin one block after the first failures.
+Accounts that overspend can still [displace a busier sender](bugs/overspending-accounts-displace-busier-senders.md).
+
+## Cost
+
+The pool's benchmarks, alternating three times with release 0.4.0 on 4 cores of a shared machine. They have plain transfers only.
+
+| Benchmark | Before | After |
+|---|---|---|
+| `BenchmarkSubmit`, µs | 5.2, 5.6, 5.6 | 5.4, 5.5, 5.3 |
+| `BenchmarkReceive`, µs | 4.4, 4.4, 4.3 | 4.5, 4.2, 4.4 |
+| `BenchmarkReservations`, ns per transaction | 920, 934, 843 | 998, 988, 961 |
+| Its rebuild, ms | 152, 145, 134 | 153, 186, 152 |

@@ -173,10 +173,7 @@ func (w *Weights) Add(other Weights) {
 
 // WeighResources returns what transaction takes of each resource, rounded up.
 func (l *BlockLimits) WeighResources(transaction *Transaction) Weights {
-	return l.weighQuota(transaction.getLoad().quota)
-}
-
-func (l *BlockLimits) weighQuota(counts quota) Weights {
+	counts := transaction.getLoad().quota
 	weights := Weights{resourceTransactions: counts[resourceTransactions]}
 	for resource := resourceExtraBytes; resource < resourceCount; resource++ {
 		if count := counts[resource]; count > 0 {
@@ -189,9 +186,12 @@ func (l *BlockLimits) weighQuota(counts quota) Weights {
 // WeighTransaction returns the number of plain payments that take as large a part of a block as transaction
 // takes of its scarcest resource, or as many signatures. It is at least 1.
 func (l BlockLimits) WeighTransaction(transaction *Transaction) int {
-	weighed := transaction.getLoad()
-	weights := l.weighQuota(weighed.quota)
-	return max(weighed.signatureCount, slices.Max(weights[:]))
+	return transaction.CombineWeights(l.WeighResources(transaction))
+}
+
+// CombineWeights is BlockLimits.WeighTransaction for a caller that has the result of BlockLimits.WeighResources.
+func (t *Transaction) CombineWeights(weights Weights) int {
+	return max(t.SignatureCount(), slices.Max(weights[:]))
 }
 
 // findExceededResource returns a resource of which executed has too much, or -1.

@@ -1,6 +1,6 @@
 # A full pool dropped a peer's governance operation
 
-**Found by** an independent tester (a model).
+**Found by** an independent tester (a model), by reading.
 
 **Symptom.** It was a lead from reading, which a unit test confirmed. The operation then waited until the pool had room, or its own validator proposed.
 

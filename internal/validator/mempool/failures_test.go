@@ -40,18 +40,57 @@ func TestSenderIsNotChargedForAnOutflowQuotaThatAnotherUsedUp(t *testing.T) {
 	}
 }
 
-// New accounts offer twice the ledger's rate at a high fee, in chains that then fail.
+const unpaidLoadRate, walletCount = 200, 500
+
+// unpaidLoad is honest requests beside new accounts that offer twice the ledger's rate at a high fee, in chains that then fail.
+type unpaidLoad struct {
+	// isCancelled voids a chain by a cancel of its first payment, and not by spending its funds.
+	isCancelled bool
+	// Each step offers requestSize honest transactions, of senderCount senders in turn.
+	requestSize, senderCount int
+	feeMultiple              uint64
+	// isCongested uses up the rate of the lowest fee.
+	isCongested bool
+}
+
+// runUnpaidLoad returns the number of honest requests that were refused in the second half of load.
+func runUnpaidLoad(t *testing.T, load unpaidLoad) (c *cluster, advanceClock func(time.Duration), refusedCount int) {
+	const blockCount, stepsPerBlock, chainLength = 8, 40, 20
+	c, pool, advanceClock := newTimedCluster(t, unpaidLoadRate, walletCount+blockCount*stepsPerBlock)
+	var competing []protocol.SignedTransaction
+	for step := range blockCount * stepsPerBlock {
+		advanceClock(pool.options.Schedule.BlockInterval / stepsPerBlock)
+		if accountIndex := walletCount + step; load.isCancelled {
+			_, _ = pool.Submit(testAddress, c.signCancelledChain(accountIndex, chainLength))
+		} else if _, err := pool.Submit(testAddress, c.signWithFee(accountIndex, chainLength, 8)); err == nil {
+			competing = append(competing, c.signTransfers(accountIndex, 1, wholeBalance)[0])
+		}
+		if load.isCongested {
+			chargeLightSenders(pool, 2*unpaidLoadRate)
+		}
+		var request [][]byte
+		for index := range load.requestSize {
+			request = append(request, c.signWithFee((step*load.requestSize+index)%load.senderCount, 1, load.feeMultiple)...)
+		}
+		results, err := pool.Submit(testAddress, request)
+		isRefused := err != nil || slices.ContainsFunc(results, func(result Result) bool { return result.Rejection != nil })
+		if isRefused && step >= blockCount*stepsPerBlock/2 {
+			refusedCount++
+		}
+		switch {
+		case (step+1)%stepsPerBlock != 0:
+		case len(competing) == 0:
+			c.finalizeProposal(pool)
+		default:
+			c.finalizeBlock(slices.Insert(pool.ListCandidates(), 0, c.BuildBundle(competing...))...)
+			competing = nil
+		}
+	}
+	return c, advanceClock, refusedCount
+}
+
 func TestTransactionsThatNeverPayDisplaceNoOthers(t *testing.T) {
-	const rate, blockCount, stepsPerBlock, chainLength, walletCount = 200, 8, 40, 20, 500
-	for name, test := range map[string]struct {
-		// isCancelled voids a chain by a cancel of its first payment, and not by spending its funds.
-		isCancelled bool
-		// Each step offers requestSize honest transactions, of senderCount senders in turn.
-		requestSize, senderCount int
-		feeMultiple              uint64
-		// isCongested uses up the rate of the lowest fee.
-		isCongested bool
-	}{
+	for name, load := range map[string]unpaidLoad{
 		"cancels against the lowest fee":      {true, 5, walletCount, 1, false},
 		"cancels against a higher fee":        {true, 5, walletCount, 2, true},
 		"cancels against a busier sender":     {true, 2, 1, 1, false},
@@ -60,47 +99,18 @@ func TestTransactionsThatNeverPayDisplaceNoOthers(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c, pool, advanceClock := newTimedCluster(t, rate, walletCount+blockCount*stepsPerBlock)
-			var competing []protocol.SignedTransaction
-			refusedCount := 0
-			for step := range blockCount * stepsPerBlock {
-				advanceClock(pool.options.Schedule.BlockInterval / stepsPerBlock)
-				if accountIndex := walletCount + step; test.isCancelled {
-					_, _ = pool.Submit(testAddress, c.signCancelledChain(accountIndex, chainLength))
-				} else if _, err := pool.Submit(testAddress, c.signWithFee(accountIndex, chainLength, 8)); err == nil {
-					competing = append(competing, c.signTransfers(accountIndex, 1, wholeBalance)[0])
-				}
-				if test.isCongested {
-					chargeLightSenders(pool, 2*rate)
-				}
-				var request [][]byte
-				for index := range test.requestSize {
-					request = append(request, c.signWithFee((step*test.requestSize+index)%test.senderCount, 1, test.feeMultiple)...)
-				}
-				results, err := pool.Submit(testAddress, request)
-				isRefused := err != nil || slices.ContainsFunc(results, func(result Result) bool { return result.Rejection != nil })
-				if isRefused && step >= blockCount*stepsPerBlock/2 {
-					refusedCount++
-				}
-				switch {
-				case (step+1)%stepsPerBlock != 0:
-				case len(competing) == 0:
-					c.finalizeProposal(pool)
-				default:
-					c.finalizeBlock(slices.Insert(pool.ListCandidates(), 0, c.BuildBundle(competing...))...)
-					competing = nil
-				}
-			}
+			c, advanceClock, refusedCount := runUnpaidLoad(t, load)
 			require.Zero(t, refusedCount)
 
+			pool := c.pools[0]
 			// Without further failures, the limits become the ledger's again.
 			for range 30 {
 				advanceClock(time.Second)
 				c.finalizeProposal(pool)
 			}
-			chargeLightSenders(pool, rate/2)
+			chargeLightSenders(pool, unpaidLoadRate/2)
 			c.requireAccepted(pool, c.signCancelledChain(walletCount-1, 2)...)
-			chargeLightSenders(pool, 2*rate)
+			chargeLightSenders(pool, 2*unpaidLoadRate)
 			advanceClock(900 * time.Millisecond)
 			c.requireRefused(pool, "rate", c.signTransfers(0, 1, 1)...)
 		})

@@ -168,13 +168,14 @@ func (p *Pool) findRefusedGroups(request *submission, meter *shedding.Meter) map
 	for index := range request.transactions {
 		// Governance has limits of its own, on approvals and on pooled operations, which customers cannot use up.
 		if transaction := &request.transactions[index]; transaction.Kind != protocol.OperationGovernance {
-			weights[transaction.Sender] += p.reservations.limits.WeighTransaction(transaction)
+			used := p.reservations.limits.WeighResources(transaction)
+			weights[transaction.Sender] += transaction.CombineWeights(used)
 			group, feeClass := p.findGroup(transaction), p.reservations.getEffectiveFeeClass(transaction)
 			demand, isRepeated := demands[group]
 			if !isRepeated || feeClass < demand.feeClass {
 				demand.feeClass = feeClass
 			}
-			demand.resources.addUsed(p.reservations.limits.WeighResources(transaction))
+			demand.resources.addUsed(used)
 			demands[group] = demand
 		}
 	}

@@ -146,8 +146,8 @@ func (p *Pool) admitMessage(relay, header *ledger.Relay, isRequested bool) error
 		return err
 	}
 	p.messages.putEntry(added)
-	if target == deliverySection {
-		p.messages.promoteSuccessors(key)
+	if target == deliverySection && p.messages.promoteSuccessors(key) > 0 {
+		p.freeRecentReserve()
 	}
 	return nil
 }

@@ -48,20 +48,32 @@ func (p *Pool) evictObsolete() {
 
 // freeRecentReserve evicts the newest of the backlog until the rest is within the limits of deliverySection. Batches
 // that aged in the reserve, while the ledger was halted, would otherwise keep new ones out of the first block after
-// the halt. An ordered batch stays, because its pooled successors depend on it.
+// the halt. An ordered batch takes its successors along, and they all move to waitingSection while that has capacity.
 func (p *Pool) freeRecentReserve() {
 	if !p.messages.isFull(deliverySection, usage{}) {
 		return
 	}
 	var backlog usage
+	isTruncated := make(map[uint64]bool) // by the ID of an ordered stream
 	for _, pooled := range p.messages.listInBlockOrder() {
-		batch := &pooled.relay.Message.Batch
-		switch {
-		case pooled.section != deliverySection || p.isRecent(batch.SourceHeight):
-		case !batch.Ordered && backlog.reaches(p.messages.limits[deliverySection], usage{}):
-			p.messages.removeKey(pooled.relay.Key())
-		default:
-			backlog.addEntry(pooled, 1)
+		key, batch := pooled.relay.Key(), &pooled.relay.Message.Batch
+		if pooled.section != deliverySection {
+			continue
+		}
+		if !isTruncated[key.StreamID] {
+			if p.isRecent(batch.SourceHeight) {
+				continue
+			}
+			if !backlog.reaches(p.messages.limits[deliverySection], usage{}) {
+				backlog.addEntry(pooled, 1)
+				continue
+			}
+			isTruncated[key.StreamID] = batch.Ordered
+		}
+		if batch.Ordered && !p.messages.isFull(waitingSection, usage{}) {
+			p.messages.moveEntry(pooled, waitingSection)
+		} else {
+			p.messages.removeKey(key)
 		}
 	}
 }

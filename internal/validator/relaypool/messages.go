@@ -14,7 +14,8 @@ type section int
 const (
 	evidenceSection section = iota
 	deliverySection
-	// waitingSection holds ordered batches with a predecessor that is neither delivered nor pooled.
+	// waitingSection holds ordered batches with a predecessor that is neither delivered nor pooled, or that the
+	// backlog's part of deliverySection has no capacity for.
 	waitingSection
 	settlementSection
 	pruningSection
@@ -134,11 +135,13 @@ func (t *messageTable) hasDeliverablePredecessor(key protocol.RelayKey) bool {
 	return predecessor != nil && predecessor.section == deliverySection
 }
 
-// promoteSuccessors makes the consecutive batches that waited for key deliverable.
-func (t *messageTable) promoteSuccessors(key protocol.RelayKey) {
+// promoteSuccessors makes the consecutive batches that waited for key deliverable, and returns their number.
+func (t *messageTable) promoteSuccessors(key protocol.RelayKey) (promotedCount int) {
 	for key.Index++; t.entries[key] != nil && t.entries[key].section == waitingSection; key.Index++ {
 		t.moveEntry(t.entries[key], deliverySection)
+		promotedCount++
 	}
+	return promotedCount
 }
 
 func (t *messageTable) listInBlockOrder() []*entry {

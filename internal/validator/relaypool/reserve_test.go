@@ -86,6 +86,38 @@ func TestBatchThatAgesInTheReserveYieldsToARecentOne(t *testing.T) {
 	require.ElementsMatch(t, []protocol.RelayKey{old[0].Key(), recent.Key()}, slices.Collect(maps.Keys(f.pool.messages.entries)))
 }
 
+func TestOrderedBacklogYieldsTheReserveToARecentBatch(t *testing.T) {
+	// In the first order, batches 1 and 2 age in the reserve. In the second, they wait and are then promoted as backlog.
+	for name, test := range map[string]struct{ early, late []uint64 }{
+		"aged":     {early: []uint64{0, 1, 2}},
+		"promoted": {late: []uint64{2, 1, 0}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			limitDeliveries(f.pool)
+			f.pool.messages.recentReserve.messageCount = 2
+			uploadOrdered := func(batchIndexes []uint64) {
+				for _, batchIndex := range batchIndexes {
+					f.requireOutcome(accepted, f.fetchRelay(buildReceiveKey(orderedChannel, batchIndex)))
+				}
+			}
+			for range 3 {
+				sendPackets(f.remote, orderedChannel, distantTimeout)
+			}
+			uploadOrdered(test.early)
+			f.remote.CommitEmptyBlocks(9)
+			sendPackets(f.remote, 0, distantTimeout)
+			recent := f.fetchRelay(buildReceiveKey(0, 0))
+			_, err := f.pool.SubmitUpload(t.Context(), Upload{Sender: newSender(), Headers: f.buildUpload(newSender(), recent).Headers})
+			require.NoError(t, err)
+			uploadOrdered(test.late)
+			f.requireOutcome(accepted, recent)
+			require.Contains(t, f.commitCandidates(), recent.Key())
+			require.Contains(t, f.commitCandidates(), buildReceiveKey(orderedChannel, 1), "it needs no second upload")
+		})
+	}
+}
+
 func TestPullerFetchesALaterRecentBatchBeforeTheBacklog(t *testing.T) {
 	state := newFixture(t).pool.options.Tip.Latest().State
 	describeDelivery := func(batchIndex, sourceHeight uint64) rankedKey {
