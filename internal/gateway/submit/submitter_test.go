@@ -202,7 +202,10 @@ func TestPausedValidatorDelaysOnlyTheFirstBatch(t *testing.T) {
 }
 
 func TestFailuresBlockOnlyTheHeavyRequestsOfTheirAddress(t *testing.T) {
-	for name, failing := range map[string][]byte{"forged": corruptSignature(signSend(1)), "unfunded": signSend(0)} {
+	for name, failing := range map[string][]byte{
+		"forged": corruptSignature(signSend(1)), "unfunded": signSend(0),
+		"for another ledger": signSend(1, func(edited *protocol.Transaction) { edited.LedgerID = "kestrel" }),
+	} {
 		t.Run(name, func(t *testing.T) {
 			runWithNetwork(t, nil, func(t *testing.T, n *fakeNetwork) {
 				n.refuseAccount0(protocol.CodeInsufficientFunds)
