@@ -55,7 +55,7 @@ type NetworkOptions struct {
 type network struct {
 	options    NetworkOptions
 	chain      *Chain
-	transport  *p2p.MultiplexTransport
+	transport  listeningTransport
 	peers      *p2p.Switch
 	lookupHost func(ctx context.Context, network, host string) ([]netip.Addr, error)
 }
@@ -84,9 +84,13 @@ func newNetwork(options NetworkOptions, chain *Chain, reactor p2p.Reactor) *netw
 			cmtconsensus.VoteSetBitsChannel},
 		Moniker: "proofrelay",
 	}
-	n := &network{options: options, chain: chain, transport: p2p.NewMultiplexTransport(info, key, connectionConfig)}
-	n.lookupHost = net.DefaultResolver.LookupNetIP
-	p2p.MultiplexTransportMaxIncomingConnections(openfiles.FitConnectionCount(maxInboundConnections))(n.transport)
+	connectionLimit := openfiles.FitConnectionCount(maxInboundConnections)
+	transport := newReopeningTransport(func() *p2p.MultiplexTransport {
+		built := p2p.NewMultiplexTransport(info, key, connectionConfig)
+		p2p.MultiplexTransportMaxIncomingConnections(connectionLimit)(built)
+		return built
+	}, chain.options.Logger)
+	n := &network{options: options, chain: chain, transport: transport, lookupHost: net.DefaultResolver.LookupNetIP}
 	metrics := p2p.NopMetrics()
 	metrics.PeerSendBytesTotal = byteCounter{options.SentBytes}
 	metrics.PeerReceiveBytesTotal = byteCounter{options.ReceivedBytes}
