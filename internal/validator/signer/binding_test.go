@@ -49,4 +49,10 @@ func TestOnlyACopyOfAFileInUseWaitsForItsFence(t *testing.T) {
 	requireDecision(DecisionUnusable, backupPath, 0)
 	requireDecision(DecisionOverridden, backupPath, 6)
 	requireDecision(DecisionResumed, backupPath, 0)
+
+	// After a crash, an older release replaces the file and writes a record.
+	running = openSigner(path)
+	require.NoError(t, running.file.writeRecord(record{position: Position{Height: 6, Step: StepProposal}}))
+	require.NoError(t, running.file.handle.Close())
+	requireDecision(DecisionResumed, copyFile(path), 0)
 }

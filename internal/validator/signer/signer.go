@@ -183,6 +183,7 @@ func (s *Signer) excludeThrough(position Position) error {
 }
 
 func (s *Signer) writeRecord(next record) error {
+	next.isBound = true
 	next.lock = s.file.latest.lock
 	next.updateLock()
 	next.earlierVotes = s.file.latest.earlierVotes

@@ -19,7 +19,7 @@ import (
 
 const (
 	// formatVersion 2 adds the lock. Version 1 has zeros there, which read as an empty lock. The earlier votes
-	// after the lock, and the byte of isUnusedKey after those, are optional in the same way. Older releases ignore them.
+	// after the lock, the bytes of isUnusedKey and isBound, and the binding are optional in the same way. Older releases ignore them.
 	formatVersion = 2
 	slotBytes     = 4096
 	slotCount     = 2
@@ -40,6 +40,8 @@ type record struct {
 	earlierVotes [maxEarlierVotes][]byte
 	// isUnusedKey is set only in the record that Initialize writes, whose position is zero.
 	isUnusedKey bool
+	// isBound is set in every record of a release that maintains the binding.
+	isBound bool
 }
 
 func (r *record) decodeVote() *cmtproto.Vote {
@@ -63,8 +65,8 @@ func (r *record) updateLock() {
 	}
 }
 
-// slotHeader starts a slot. The message, the length-prefixed lock, the length-prefixed earlier votes and one byte for
-// isUnusedKey follow it, and a CRC-32 ends the slot.
+// slotHeader starts a slot. The message, the length-prefixed lock, the length-prefixed earlier votes and one byte each for
+// isUnusedKey and isBound follow it, and a CRC-32 ends the slot.
 type slotHeader struct {
 	Version       uint8
 	StateID       protocol.Hash
@@ -85,7 +87,7 @@ type stateFile struct {
 }
 
 func openStateFile(path string) (*stateFile, error) {
-	isCopy, err := rewriteFile(path)
+	foreign, err := rewriteFile(path)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
@@ -93,13 +95,14 @@ func openStateFile(path string) (*stateFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	file := &stateFile{handle: handle, isCopy: isCopy}
+	file := &stateFile{handle: handle}
 	if err = file.loadLatestRecord(); err == nil && file.id == (protocol.Hash{}) {
 		_, _ = rand.Read(file.id[:]) // It never fails.
 		// The file gets its final size at once. Slot 0, which wins a tie of positions, stays free for Initialize.
 		file.nextIndex = slotCount - 1
 		err = file.writeRecord(record{})
 	}
+	file.isCopy = foreign.coversRecord(&file.latest)
 	if err := errors.Join(err, handle.Sync(), durablefile.SyncParent(path)); err != nil {
 		return nil, errors.Join(err, handle.Close())
 	}
@@ -109,21 +112,21 @@ func openStateFile(path string) (*stateFile, error) {
 // rewriteFile replaces the file at path with a durable copy. After a failed fsync a slot may be only in the page cache,
 // and a later fsync skips it. A write in place would expose the latest record to a power loss.
 // Only a foreign binding is kept, so a crash cannot make a current file look like a copy.
-func rewriteFile(path string) (isCopy bool, err error) {
+func rewriteFile(path string) (foreign *binding, err error) {
 	if path, err = filepath.EvalSymlinks(path); err != nil {
-		return false, err
+		return nil, err
 	}
 	contents, err := os.ReadFile(path)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	if err := durablefile.RemoveTemporaryFiles(path); err != nil {
-		return false, err
+		return nil, err
 	}
-	if isCopy = hasForeignBinding(contents, path); !isCopy {
+	if foreign = findForeignBinding(contents, path); foreign == nil {
 		clear(contents[min(bindingOffset, len(contents)):])
 	}
-	return isCopy, durablefile.Replace(path, contents, 0o600)
+	return foreign, durablefile.Replace(path, contents, 0o600)
 }
 
 func (f *stateFile) loadLatestRecord() error {
@@ -153,6 +156,7 @@ func (f *stateFile) loadLatestRecord() error {
 				f.latest.earlierVotes[voteIndex] = reader.ReadBytes("earlier_vote", slotBytes)
 			}
 			f.latest.isUnusedKey = reader.ReadBool("is_unused_key")
+			f.latest.isBound = reader.ReadBool("is_bound")
 			f.latest.updateLock()
 			f.nextIndex = (index + 1) % slotCount
 		}
@@ -171,7 +175,7 @@ func (f *stateFile) writeRecord(next record) error {
 	for _, vote := range next.earlierVotes {
 		contents = protocol.AppendBytes(contents, vote)
 	}
-	contents = protocol.AppendBool(contents, next.isUnusedKey)
+	contents = protocol.AppendBool(protocol.AppendBool(contents, next.isUnusedKey), next.isBound)
 	if copy(slot[messageStart:checksumStart], contents) < len(contents) {
 		return fmt.Errorf("record of %d bytes exceeds the slot size %d", len(contents), slotBytes)
 	}
