@@ -36,3 +36,23 @@ func NewHeader(header *types.Header, commit *types.Commit, items [][]byte, nextV
 		NextValidators:  nextValidators,
 	})
 }
+
+// BuildConsensusCommit converts the commit of a header to CometBFT's type.
+func BuildConsensusCommit(commit *lightclient.Commit) *types.Commit {
+	converted := &types.Commit{
+		Height: int64(commit.Height), Round: int32(commit.Round),
+		BlockID: types.BlockID{
+			Hash: commit.BlockID.Hash, PartSetHeader: types.PartSetHeader{Total: commit.BlockID.PartCount, Hash: commit.BlockID.PartsHash},
+		},
+	}
+	for _, vote := range commit.Votes {
+		signature := types.NewCommitSigAbsent()
+		if vote != nil {
+			signature = types.CommitSig{
+				BlockIDFlag: types.BlockIDFlagCommit, ValidatorAddress: vote.Validator[:], Timestamp: vote.Timestamp, Signature: vote.Signature[:],
+			}
+		}
+		converted.Signatures = append(converted.Signatures, signature)
+	}
+	return converted
+}

@@ -128,6 +128,9 @@ func simulateAndExit(t *testing.T, seed uint64) {
 		if duration := os.Getenv(outageVariable); duration != "" {
 			drawn = drawOutagePlan(seed, mustSucceed(time.ParseDuration(duration)))
 		}
+		if os.Getenv(repairVariable) != "" {
+			drawn = drawRepairPlan(seed)
+		}
 		c := newCluster(drawn, t.TempDir())
 		c.operator.Run(c.executePlan)
 		pprof.StopCPUProfile() // os.Exit skips the end of -test.cpuprofile.

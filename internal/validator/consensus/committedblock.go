@@ -102,6 +102,11 @@ func (c *Chain) VerifyAnchor(anchor *CommittedBlock, trusted protocol.ValidatorS
 	return anchor.buildDecision(), nil
 }
 
+// GetNextValidators returns the set of the height after b.
+func (b *CommittedBlock) GetNextValidators() protocol.ValidatorSet {
+	return convertValidatorSet(b.nextValidators)
+}
+
 // BuildHeader returns the unverified header of b.
 func (b *CommittedBlock) BuildHeader() (_ *lightclient.Header, err error) {
 	defer recoverError(&err)
@@ -130,9 +135,23 @@ func (c *Chain) LoadDecision(height uint64) (Decision, error) {
 	return stored.buildDecision(), nil
 }
 
-// VerifyKnownAnchor is VerifyAnchor for a block whose header the caller already trusts.
-func (c *Chain) VerifyKnownAnchor(anchor *CommittedBlock, trusted *lightclient.Header) error {
-	if hash := trusted.Hash(); !anchor.block.HashesTo(hash[:]) {
+// LoadVotedBlock returns the block of header for ApplyBlock, if the local validator has voted for it and still has it among
+// its locked blocks. Otherwise it returns nil. The engine must be stopped.
+func (c *Chain) LoadVotedBlock(header *lightclient.Header) (*CommittedBlock, error) {
+	commit := cometconvert.BuildConsensusCommit(&header.Commit)
+	block, parts, err := c.lockedBlocks.loadBlock(&cmtproto.Vote{BlockID: commit.BlockID.ToProto()})
+	if err != nil {
+		return nil, addLockedBlockRepair(fmt.Errorf("read locked block: %w", err), c.lockedBlocks.directory)
+	}
+	if block == nil {
+		return nil, nil
+	}
+	return &CommittedBlock{commit: commit, block: block, parts: parts}, nil
+}
+
+// VerifyKnownAnchor is VerifyAnchor for a block whose hash the caller already trusts.
+func (c *Chain) VerifyKnownAnchor(anchor *CommittedBlock, hash protocol.Hash) error {
+	if !anchor.block.HashesTo(hash[:]) {
 		return fmt.Errorf("%w: hash is %X, expected %X", ErrInvalidBlock, anchor.block.Hash(), hash[:])
 	}
 	// VerifyAnchor compares these validators with the hash in the header.
