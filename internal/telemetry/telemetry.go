@@ -11,7 +11,7 @@ import (
 )
 
 // version is in the source, so that a build needs no git tag. The Makefile reads this line.
-const version = "0.4.0"
+const version = "0.5.0"
 
 // GetVersion returns the release of this binary.
 func GetVersion() string { return version }
