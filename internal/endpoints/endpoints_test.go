@@ -119,6 +119,23 @@ func TestSuspensionEndsOnlyAfterASuccessfulProbe(t *testing.T) {
 	})
 }
 
+func TestDistantEndpointIsReinstatedBesideASilentOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		probeDurations := map[string]time.Duration{"distant": 4 * time.Second, "near": 0, "silent": time.Hour}
+		probe := func(ctx context.Context, name string) error { return poll.Sleep(ctx, probeDurations[name]) }
+		pool := newOrderedPool(endpoints.Options[string]{Probe: probe}, "distant", "near", "silent")
+		go pool.RunProbes(t.Context())
+		pool.Suspend("distant", nil)
+		pool.Suspend("silent", nil)
+		time.Sleep(3 * time.Second)
+		pool.Suspend("near", nil)
+		time.Sleep(4500 * time.Millisecond)
+		require.False(t, pool.IsSuspended("distant"))
+		require.False(t, pool.IsSuspended("near"))
+		require.True(t, pool.IsSuspended("silent"))
+	})
+}
+
 func TestFallbacksComeBetweenActiveAndSuspendedEndpoints(t *testing.T) {
 	options := endpoints.Options[string]{IsFallback: func(name string) bool { return name == "fallback" }}
 	pool := newOrderedPool(options, "suspended", "fallback", "active", "preferred")

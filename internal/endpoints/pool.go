@@ -15,6 +15,8 @@ const (
 	minSuspension = 2 * time.Second
 	maxSuspension = time.Minute
 	probeInterval = time.Second
+	// probeTimeout covers a handshake and several requests on a slow path.
+	probeTimeout = 10 * time.Second
 )
 
 // Options configures a Pool. Every field is optional.
@@ -229,13 +231,24 @@ func (p *Pool[E]) RunProbes(ctx context.Context) {
 	probe := func(ctx context.Context, endpoint E) (struct{}, error) {
 		return struct{}{}, p.options.Probe(ctx, endpoint)
 	}
+	var rounds sync.WaitGroup
+	defer rounds.Wait()
 	for poll.Sleep(ctx, probeInterval) == nil {
 		due := p.listDueProbes()
-		for response := range Ask(ctx, due, Timing{InitialCount: len(due), Timeout: probeInterval}, probe) {
-			if response.Err == nil {
-				p.updateMember(response.Endpoint, func(member *member[E]) { member.suspendedUntil = time.Time{} })
-			}
+		if len(due) == 0 {
+			continue
 		}
+		// Rounds overlap, so that a silent endpoint delays neither the others nor its own next probe.
+		start := time.Now()
+		rounds.Go(func() {
+			for response := range Ask(ctx, due, Timing{InitialCount: len(due), Timeout: probeTimeout}, probe) {
+				p.updateMember(response.Endpoint, func(member *member[E]) {
+					if response.Err == nil && !member.suspendedUntil.After(start) {
+						member.suspendedUntil = time.Time{}
+					}
+				})
+			}
+		})
 	}
 }
 
