@@ -145,21 +145,28 @@ func TestSlowArchiveIsAwaitedAfterTheGracePeriod(t *testing.T) {
 	}
 }
 
-func TestGatewayWhoseProofTimesOutHasNotPruned(t *testing.T) {
-	n := startNetwork(t)
-	reference := n.commitTransfer(7)
-	gateway := n.startMockGateway()
-	gateway.transferProofErr = context.DeadlineExceeded
-	pruneHistory(append([]*testValidator{gateway.kestrel}, n.kestrel.validators...), n.Kestrel.Height())
-	n.publishFirstBlocks()
-	publishBlocksTo(gateway.listServers())
-	n.openGatewayClient(gateway)
+func TestGatewayWhoseProofFailsHasNotPruned(t *testing.T) {
+	for _, proofErr := range []error{
+		context.DeadlineExceeded, connect.NewError(connect.CodeResourceExhausted, nil), connect.NewError(connect.CodeInternal, nil),
+	} {
+		t.Run(proofErr.Error(), func(t *testing.T) {
+			n := startNetwork(t)
+			reference := n.commitTransfer(7)
+			gateway := n.startMockGateway()
+			gateway.transferProofErr = proofErr
+			pruneHistory(append([]*testValidator{gateway.kestrel}, n.kestrel.validators...), n.Kestrel.Height())
+			n.publishFirstBlocks()
+			publishBlocksTo(gateway.listServers())
+			n.openGatewayClient(gateway)
 
-	status, err := n.kestrel.sdk.GetInclusion(n.ctx, reference)
-	if err == nil {
-		err = status.Cause
+			status, err := n.kestrel.sdk.GetInclusion(n.ctx, reference)
+			if err == nil {
+				err = status.Cause
+			}
+			require.ErrorIs(t, err, client.ErrArchiveUnavailable)
+			require.ErrorContains(t, err, "which may retain more blocks, has failed")
+		})
 	}
-	require.ErrorIs(t, err, client.ErrArchiveUnavailable)
 }
 
 func TestLinkingContinuesAfterTheTimeoutOfItsQuery(t *testing.T) {

@@ -61,6 +61,11 @@ func (g *mockGateway) routeRequest(request *http.Request, transport http.RoundTr
 	case "GetCoverage":
 		message = new(proofrelayv1.GetCoverageResponse)
 	case "GetTransferProof":
+		if connect.CodeOf(g.transferProofErr) != connect.CodeUnknown {
+			recorder := httptest.NewRecorder()
+			err := connect.NewErrorWriter().Write(recorder, request, g.transferProofErr)
+			return recorder.Result(), err
+		}
 		if g.transferProofErr != nil {
 			return nil, g.transferProofErr
 		}

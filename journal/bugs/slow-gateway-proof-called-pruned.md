@@ -8,4 +8,7 @@
 
 **Fix.** That timeout is a failure of the gateway, so `status` exits with code 10 and names it.
 
-**Test.** `TestGatewayWhoseProofTimesOutHasNotPruned` in `client`.
+An `internal` or `resource_exhausted` failure still counted as an answer without the blocks, which a tester (a model) noted by reading and the test confirmed. Now every failure but
+`out_of_range` and `unimplemented` is the gateway's.
+
+**Test.** `TestGatewayWhoseProofFailsHasNotPruned` in `client`.

@@ -112,9 +112,8 @@ func addAttestations(
 	if !isComplete {
 		answer.mayCopyGaps = slices.ContainsFunc(forwarded.GetCoverage(), (*proofrelayv1.LedgerCoverage).GetMayCopyGaps)
 	}
-	// A gateway gives `unavailable` for a transfer in flight whose current state it cannot tell.
-	isTimeout := connect.CodeOf(err) == connect.CodeDeadlineExceeded || ctx.Err() != nil
-	if !isExpired && !isTimeout && connect.CodeOf(err) != connect.CodeUnavailable {
+	// After any other failure, the gateway may still have the proof of a transfer in flight.
+	if !isExpired && (err == nil || remote.IsOutOfRange(err) || connect.CodeOf(err) == connect.CodeUnimplemented) {
 		return nil // The answer to query stands without a proof.
 	}
 	if answer.hasPrunedValidators = remote.IsOutOfRange(err); answer.hasPrunedValidators {
