@@ -151,6 +151,6 @@ func TestOpeningBalancesRevealRowsThatAQuorumOmitsAfterASnapshot(t *testing.T) {
 	n.openGatewayClient(gateways...)
 
 	opening := &client.Balances{Height: snapshotHeight, Coins: snapshot.GetBalances(receiver)}
-	_, err := n.kestrel.sdk.GetStatement(n.ctx, receiver, client.StatementRequest{Opening: opening, LastHeight: lastHeight})
+	_, err := n.kestrel.sdk.GetStatement(n.ctx, receiver, client.StatementRequest{Opening: opening, LastHeight: lastHeight, TrustOperators: true})
 	require.ErrorContains(t, err, "the gateways' rows lead back to")
 }
