@@ -8,6 +8,14 @@ export interface Rejection {
   reason: string;
 }
 
+/** Starts the reason of `wrong_sequence` if a block has used the sequence. Other reasons describe a gap or a pooled transaction. */
+const USED_SEQUENCE_PREFIX = "is used";
+
+/** Reports whether the endpoints behind rejection have a block that used the transaction's account sequence. */
+export function claimsUsedSequence({ message }: RejectionError): boolean {
+  return message.startsWith(`wrong_sequence: sequence: ${USED_SEQUENCE_PREFIX}`);
+}
+
 /** Returns the rejection of a SubmitResult, or null. */
 export function parseRejection({ rejection }: Fields): Rejection | null {
   if (!rejection) return null;
@@ -30,5 +38,9 @@ export function selectRejection<Answer extends { value: Rejection | null }>(
   const whole = findConfirmed("code", "field", "reason");
   if (whole) return new RejectionError(whole.code, `${whole.field}: ${whole.reason}`);
   const partial = isLast && findConfirmed("code", "field");
-  return partial ? new RejectionError(partial.code, `${partial.field}: the endpoints agree on the code ${partial.code}, but not on its details`) : undefined;
+  if (!partial) return undefined;
+  // Only the endpoints that have the latest block may know that the sequence is used.
+  const isSequenceUsed = answers.some(({ value }) => value?.code === partial.code && value.reason.startsWith(USED_SEQUENCE_PREFIX));
+  const prefix = isSequenceUsed ? `${USED_SEQUENCE_PREFIX} at some endpoint, possibly by this transaction; ` : "";
+  return new RejectionError(partial.code, `${partial.field}: ${prefix}the endpoints agree on the code ${partial.code}, but not on its details`);
 }

@@ -8,7 +8,7 @@ import type { Ledger } from "./ledger.ts";
 import { formatState, type Lookup } from "./lookup.ts";
 import { type Challenge, drawChallenge, hashSubmission } from "./operators.ts";
 import { isPaymentIdClaim } from "./payment-id.ts";
-import { parseRejection, type Rejection, selectRejection } from "./rejections.ts";
+import { claimsUsedSequence, parseRejection, type Rejection, selectRejection } from "./rejections.ts";
 import type { Update } from "./socket.ts";
 import { hasReached, isNewer, type Status } from "./status.ts";
 import { onAbort, sleep } from "./timers.ts";
@@ -289,14 +289,20 @@ export class Waiter implements WaitRequests<Status> {
       const rejection = this.#transaction && (this.#hasUnprovenClaim || this.#hasUsedValidators) && !this.#status.included ? await this.#submitToQuorum(signal) : null;
       // Validators refuse some transactions because they have executed them.
       const status = await this.#lookup.getStatus(signal);
-      const mayFollowExecution = !!rejection && POST_EXECUTION_CODES.includes(rejection.code) && this.#lookup.mayHaveExecuted;
-      if (rejection && !NONFINAL_CODES.includes(rejection.code) && !mayFollowExecution && !hasReached(status.state, "saved")) throw rejection;
+      if (rejection && !NONFINAL_CODES.includes(rejection.code) && !this.#mayFollowExecution(rejection) && !hasReached(status.state, "saved")) throw rejection;
       if (!this.#status.included && !hasReached(status.state, "saved") && this.#lookup.isHistoryPruned) throw this.#createPruningError();
       return isNewer(status, this.#status) ? status : await this.#checkSettlementRetained(signal);
     } catch (error) {
       if (error instanceof UnavailableError) return this.#status;
       throw error;
     }
+  }
+
+  /** Reports whether a block that the latest query has not searched may have executed the transaction, and so caused rejection. */
+  #mayFollowExecution(rejection: RejectionError): boolean {
+    // While the proven sequence is unused, the endpoints that answer queries are behind those that reject.
+    if (this.#lookup.sequence) return claimsUsedSequence(rejection);
+    return POST_EXECUTION_CODES.includes(rejection.code) && this.#lookup.mayHaveExecuted;
   }
 
   /** Ends a wait without progress for a transfer that was settled in a block that every endpoint has pruned. */

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Client, getAddress, parseKeyFile, parseNetwork, type RejectionError, type Status, verifyProofFile } from "../src/index.ts";
+import { streamUpdate } from "./faults.ts";
 import { startDevnet } from "./harness.ts";
 
 await test("protocol version 3 on a devnet", { timeout: 600_000 }, async (context) => {
@@ -59,6 +60,26 @@ await test("protocol version 3 on a devnet", { timeout: 600_000 }, async (contex
     };
     const wallet = new Client(network, { fetch: overlapRequests, useValidators: false });
     assert.equal((await wallet.submitAndWait(replaced, { signal })).state, "not_included");
+  });
+
+  await context.test("a gateway that lacks the block of a sequenced payment does not end its wait with a rejection", async () => {
+    const signed = await client.signSend(alice, { ...payment, receiver: getAddress("kestrel", alice.publicKey), sequence: 3n });
+    const staleResponses = new Map<string | undefined, string>();
+    let queryCount = 0;
+    // Until the second query of the wait, the gateway forwards submissions, and otherwise repeats its answers from before the execution.
+    const delayBlocks: typeof fetch = async (url, options) => {
+      const method = (url as string).split("/").at(-1);
+      if (method === "GetTransferProof") queryCount++;
+      if (queryCount > 2) return fetch(url, options);
+      if (method === "SubmitTransactions") return fetch(`${network.ledgers[0].endpoints[0]}/proofrelay.v1.LedgerService/${method}`, options);
+      if (method === "WatchTransaction") return (await streamUpdate({ state: "TRANSACTION_STATE_REJECTED" }).WatchTransaction?.(options?.signal as AbortSignal)) ?? assert.fail();
+      if (!staleResponses.has(method)) staleResponses.set(method, await (await fetch(url, options)).text());
+      return new Response(staleResponses.get(method));
+    };
+    const wallet = new Client(network, { fetch: delayBlocks, useValidators: false });
+    assert.equal((await wallet.getStatus(signed)).state, "unknown");
+    assert.equal((await client.submitAndWait(signed, { signal })).state, "executed");
+    assert.equal((await wallet.submitAndWait(signed, { signal })).state, "executed");
   });
 
   await context.test("concurrent waits for consecutive sequences execute up to a gap", async () => {
