@@ -2,7 +2,7 @@
 
 import { Backoff, MAX_OVERLOAD_BACKOFF_MS, RetryBudget, type RetryOptions, retryQuery } from "./backoff.ts";
 import type { Endpoint } from "./endpoint.ts";
-import { hasCause, OverloadError, toError, UnavailableError } from "./errors.ts";
+import { isLikelyOverload, OverloadError, toError, UnavailableError } from "./errors.ts";
 import { CANCELLATION, onAbort } from "./timers.ts";
 import { computeQuorumSize, isQuorum, type Roster } from "./trust.ts";
 
@@ -94,7 +94,7 @@ export class EndpointPool {
         const initialCount = this.#overloadBackoff.isFailing ? 1 : query.initialCount;
         return await this.askEndpoints({ ...query, initialCount, selectResult }, endpoints);
       } catch (error) {
-        if (!(hasAnswer && this.hasWaited) && this.#validators.length === 0 && hasCause(error, OverloadError)) {
+        if (!(hasAnswer && this.hasWaited) && this.#validators.length === 0 && isLikelyOverload([error], Number(hasAnswer))) {
           this.#overloadBackoff.recordFailure(MAX_OVERLOAD_BACKOFF_MS);
           this.#backoffCause = error;
         }

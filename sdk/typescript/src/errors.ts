@@ -65,6 +65,15 @@ export function isCertainOverload(error: unknown): boolean {
 }
 
 /**
+ * Reports whether errors show an overload. Failed connections do so only if they outnumber the endpoints that have
+ * responded, with a LagError or with one of answerCount answers. Otherwise their servers are taken to be down.
+ */
+export function isLikelyOverload(errors: unknown[], answerCount = 0): boolean {
+  const countCauses = (type: new () => Error) => errors.flatMap(listCauses).filter((cause) => cause instanceof type).length;
+  return errors.some(isCertainOverload) || countCauses(OverloadError) > countCauses(LagError) + answerCount;
+}
+
+/**
  * An input is invalid, or a quorum of endpoints refuses a transaction. The latter has no proof: the transaction
  * can still execute until it expires.
  */

@@ -1,7 +1,7 @@
 // Connects the state machine of wait-rule.ts to timers and to the requests of one wait.
 
 import type { Endpoint } from "./endpoint.ts";
-import { hasCause, isOutOfRange, OverloadError, toError, UnavailableError, UntrustedSetError } from "./errors.ts";
+import { hasCause, isLikelyOverload, isOutOfRange, OverloadError, toError, UnavailableError, UntrustedSetError } from "./errors.ts";
 import { CANCELLATION, onAbort } from "./timers.ts";
 import { type FailureKind, type Occurrence, type Role, WaitRule } from "./wait-rule.ts";
 import { isLaterStage, OVERDUE_DELAY_MS, type Stage, type WaitConfig } from "./wait-schedule.ts";
@@ -51,6 +51,8 @@ export class WaitRunner<Status> {
   #queryTimer?: Timer;
   #copyController?: AbortController;
   #lastEndpoint: Endpoint;
+  /** The error that ended the latest watch at each endpoint. */
+  readonly #failures = new Map<Endpoint, unknown>();
   #time = Date.now();
   /** By how much the system clock was set back during the wait. */
   #clockOffsetMs = 0;
@@ -158,6 +160,7 @@ export class WaitRunner<Status> {
   #startWatch(firstRole: "primary" | "probe"): void {
     const task = { endpoint: this.#lastEndpoint, controller: new AbortController() };
     this.#tasks[firstRole] = task;
+    this.#failures.delete(task.endpoint);
     const isProbe = firstRole === "probe";
     const watch: Watch<Status> = {
       endpoint: task.endpoint,
@@ -170,7 +173,8 @@ export class WaitRunner<Status> {
     this.#requests.runWatch(watch).catch((error: unknown) =>
       this.#handleReport(task, (role) => {
         this.#cancelTask(role);
-        this.#applyEvent({ kind: classifyFailure(error, task.endpoint) }, role);
+        this.#failures.set(task.endpoint, error);
+        this.#applyEvent({ kind: classifyFailure(error, task.endpoint, [...this.#failures.values()]) }, role);
       }),
     );
   }
@@ -199,10 +203,11 @@ export class WaitRunner<Status> {
   }
 }
 
-function classifyFailure(error: unknown, { isGateway }: Endpoint): FailureKind {
+/** latestErrors has the latest error of each endpoint, including error. */
+function classifyFailure(error: unknown, { isGateway }: Endpoint, latestErrors: unknown[]): FailureKind {
   // An error that no retry ends must lead to a query too, since only that can end the wait with it.
   if (error instanceof UnprovenError || error instanceof UntrustedSetError || isOutOfRange(error)) return "unproven";
   // A watch at a gateway asks a quorum only to confirm a proof.
   if (isGateway && error instanceof UnavailableError) return "unconfirmed";
-  return hasCause(error, OverloadError) ? "overload" : "failure";
+  return hasCause(error, OverloadError) && isLikelyOverload(latestErrors) ? "overload" : "failure";
 }

@@ -114,6 +114,29 @@ for (const [name, respond, maxRequestCount, maxGapMs] of [
   });
 }
 
+for (const call of ["getDenoms", "wait"] as const) {
+  await test(`one stopped gateway beside two that lag is no overload for ${call}`, async (context) => {
+    const requestTimes: number[] = [];
+    const respond: typeof fetch = (url) => {
+      requestTimes.push(Date.now());
+      return (url as string).includes("stopped") ? Promise.reject(new TypeError("fetch failed")) : Promise.resolve(new Response(null, { status: 503 }));
+    };
+    const client = new Client({ ...network, gateways: [...network.gateways, "http://stopped.invalid"] }, { fetch: respond });
+    if (call === "wait") await waitThroughOutage(context, client);
+    else {
+      context.mock.method(Math, "random", () => 0.5);
+      await runOnMockClock(context, {}, async () => {
+        while (Date.now() < OUTAGE_DURATION_MS) {
+          await assert.rejects(client.getDenoms("kestrel"), UnavailableError);
+          await sleep(1000);
+        }
+      });
+    }
+    const maxGapMs = Math.max(...requestTimes.map((time, index) => (requestTimes.at(index + 1) ?? OUTAGE_DURATION_MS) - time));
+    assert.ok(maxGapMs <= 1100, `${maxGapMs} ms without a request`);
+  });
+}
+
 await test("hedges add at most a fifth to the requests, unless they are answered", () => {
   for (const [isHedgeAnswered, expectedCount] of [[false, 20], [true, 100]] as const) {
     const budget = new RetryBudget(2);
