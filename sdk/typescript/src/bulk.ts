@@ -10,9 +10,25 @@ import { parseRejection, type Rejection, selectRejection } from "./rejections.ts
 import { CANCELLATION, onAbort } from "./timers.ts";
 import { parseFields, parseList } from "./transport.ts";
 
-/** The limit of SubmitTransactions. That many payments of single keys fit its 3 MiB. */
-export const MAX_REQUEST_TRANSACTIONS = 4096;
+/** The limits of SubmitTransactions. Counting the size in base64 leaves room for the encoding of the list. */
+const MAX_REQUEST_TRANSACTIONS = 4096;
+const MAX_REQUEST_SIZE = 3 << 20;
 const MAX_RESULTS_SIZE = MAX_REQUEST_TRANSACTIONS << 10;
+
+/** Splits transactions, which are in base64, into the lists of consecutive requests. */
+export function splitIntoRequests(transactions: string[]): string[][] {
+  const requests: string[][] = [];
+  let requestSize = Infinity;
+  for (const transaction of transactions) {
+    if (requestSize + transaction.length > MAX_REQUEST_SIZE || requests.at(-1)?.length === MAX_REQUEST_TRANSACTIONS) {
+      requests.push([]);
+      requestSize = 0;
+    }
+    requests.at(-1)?.push(transaction);
+    requestSize += transaction.length;
+  }
+  return requests;
+}
 
 /** Sends one SubmitTransactions request. transactions are in base64, and the result is null for each accepted one. */
 export async function submitToEndpoint(endpoint: Endpoint, ledgerId: string, transactions: string[], signal: AbortSignal): Promise<(Rejection | null)[]> {
@@ -25,10 +41,7 @@ export async function submitToEndpoint(endpoint: Endpoint, ledgerId: string, tra
 /** Returns, for each of transactions, undefined if an endpoint has accepted it, and otherwise the rejection of a quorum. */
 export async function submitTransactions(ledger: Ledger, transactions: Uint8Array[], signal?: AbortSignal): Promise<(RejectionError | undefined)[]> {
   const results: (RejectionError | undefined)[] = [];
-  for (let offset = 0; offset < transactions.length; offset += MAX_REQUEST_TRANSACTIONS) {
-    const chunk = transactions.slice(offset, offset + MAX_REQUEST_TRANSACTIONS).map((encoded) => base64.encode(encoded));
-    results.push(...(await submitChunk(ledger, chunk, signal)));
-  }
+  for (const chunk of splitIntoRequests(transactions.map((encoded) => base64.encode(encoded)))) results.push(...(await submitChunk(ledger, chunk, signal)));
   return results;
 }
 

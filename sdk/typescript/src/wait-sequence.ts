@@ -1,7 +1,7 @@
 // The requests of concurrent waits overtake each other, and a pool rejects a gap in the account sequences. Only one
 // request with all of a sender's transactions gets them accepted. internal/sdk/txwait/wait_sequence.go is the same in Go.
 
-import { MAX_REQUEST_TRANSACTIONS, submitToEndpoint } from "./bulk.ts";
+import { splitIntoRequests, submitToEndpoint } from "./bulk.ts";
 import type { Endpoint } from "./endpoint.ts";
 import type { EndpointPool } from "./endpoints.ts";
 
@@ -60,7 +60,7 @@ export class SequencedWaits {
     if (!waits || Math.abs(Date.now() - waits.submitTime) < MIN_RESUBMIT_INTERVAL_MS) return;
     waits.submitTime = Date.now();
     const pending = [...waits.transactions].sort((first, second) => Number(first.number - second.number));
-    const transactions = pending.slice(0, MAX_REQUEST_TRANSACTIONS).map(({ encoded }) => encoded);
+    const [transactions] = splitIntoRequests(pending.map(({ encoded }) => encoded));
     const send = (endpoint: Endpoint, requestSignal: AbortSignal) => submitToEndpoint(endpoint, this.#ledgerId, transactions, requestSignal);
     // Each wait checks its own rejection once it has no predecessor.
     const receiver = await this.#pool.runQuery({ goal: "took the transactions", initialCount: 1, send, selectResult: ([{ endpoint }]) => endpoint, signal });
