@@ -32,7 +32,8 @@ func TestMain(m *testing.M) {
 }
 
 // createToken generates a key in a new SoftHSM token as docs/signers.md does, and returns its signer's configuration.
-func createToken(t testing.TB, flags ...string) externalsigner.Config {
+// keyFlags are those of pkcs11-tool, and flags those of the signer.
+func createToken(t testing.TB, keyFlags []string, flags ...string) externalsigner.Config {
 	for _, name := range []string{"softhsm2-util", "pkcs11-tool"} {
 		if _, err := exec.LookPath(name); err != nil && os.Getenv("CI") == "" {
 			t.Skip(name, "is not installed")
@@ -45,8 +46,8 @@ func createToken(t testing.TB, flags ...string) externalsigner.Config {
 	environment := append(os.Environ(), "SOFTHSM2_CONF="+configPath, signerVariable+"=1")
 	for _, command := range []*exec.Cmd{
 		exec.Command("softhsm2-util", "--init-token", "--free", "--label", "exchange", "--pin", "739184", "--so-pin", "12345678"),
-		exec.Command("pkcs11-tool", "--module", softHSMModule, "--token-label", "exchange", "--login", "--pin", "739184",
-			"--keypairgen", "--key-type", "EC:edwards25519", "--label", "hot"),
+		exec.Command("pkcs11-tool", append([]string{"--module", softHSMModule, "--token-label", "exchange", "--login", "--pin", "739184",
+			"--keypairgen", "--key-type", "EC:edwards25519", "--label", "hot"}, keyFlags...)...),
 	} {
 		command.Env = environment
 		output, err := command.CombinedOutput()
@@ -77,7 +78,7 @@ func buildTransfer(amount uint64, denom string) *protocol.Transaction {
 
 func TestTokenSignsWithinPolicy(t *testing.T) {
 	t.Parallel()
-	signer := openSigner(t, createToken(t, "--network-id", testNetworkID.String(), "--limit", "uusd=100"))
+	signer := openSigner(t, createToken(t, nil, "--network-id", testNetworkID.String(), "--limit", "uusd=100"))
 	otherNetwork := buildTransfer(1, "uusd")
 	otherNetwork.NetworkID = protocol.Hash{2}
 	channel := &protocol.Transaction{NetworkID: testNetworkID, LedgerID: "kestrel", Operation: &protocol.OpenChannel{FeeDenom: "uusd"}}
@@ -98,9 +99,24 @@ func TestTokenSignsWithinPolicy(t *testing.T) {
 	}
 }
 
+func TestKeyThatAlwaysAuthenticatesSigns(t *testing.T) {
+	t.Parallel()
+	signer := openSigner(t, createToken(t, []string{"--always-auth"}))
+	var transactions []*protocol.Transaction
+	for amount := range uint64(32) {
+		transactions = append(transactions, buildTransfer(amount+1, "uusd"))
+	}
+	signed, refusals, err := client.SignTransactions(t.Context(), signer, transactions)
+	require.NoError(t, err)
+	for index := range transactions {
+		require.NoError(t, refusals[index])
+		require.True(t, signed[index].VerifySignatures())
+	}
+}
+
 func TestWrongPINIsPermanentFailure(t *testing.T) {
 	t.Parallel()
-	config := createToken(t)
+	config := createToken(t, nil)
 	require.NoError(t, os.WriteFile(filepath.Join(config.Directory, "pin"), []byte("mistyped\n"), 0o600))
 	_, err := externalsigner.QueryPublicKey(t.Context(), config)
 	require.ErrorContains(t, err, `permanent failure "the token refused the PIN`)
@@ -109,7 +125,7 @@ func TestWrongPINIsPermanentFailure(t *testing.T) {
 
 // BenchmarkSignTransactions includes encoding, the pipes, the policy, SoftHSM and the verification.
 func BenchmarkSignTransactions(b *testing.B) {
-	signer := openSigner(b, createToken(b, "--limit", "uusd=1000000"))
+	signer := openSigner(b, createToken(b, nil, "--limit", "uusd=1000000"))
 	transactions := make([]*protocol.Transaction, 2048)
 	for index := range transactions {
 		transactions[index] = buildTransfer(uint64(index+1), "uusd")

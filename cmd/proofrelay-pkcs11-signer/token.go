@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
+	"sync"
 
 	"github.com/miekg/pkcs11"
 
@@ -34,6 +36,8 @@ type tokenKey struct {
 	sessions   chan pkcs11.SessionHandle
 	privateKey pkcs11.ObjectHandle
 	publicKey  protocol.PublicKey
+	// logIn is set for a key with CKA_ALWAYS_AUTHENTICATE, and authenticates the signature that session has begun.
+	logIn func(session pkcs11.SessionHandle) error
 }
 
 func openTokenKey(options tokenOptions) (*tokenKey, error) {
@@ -97,6 +101,9 @@ func (k *tokenKey) findKeyPair(options tokenOptions) (err error) {
 	if k.privateKey, err = k.findObject(session, pkcs11.CKO_PRIVATE_KEY, options.keyLabel); err != nil {
 		return fmt.Errorf("find private key: %w", err)
 	}
+	if k.needsLoginPerSignature(session) {
+		k.logIn = k.buildContextLogin(options.pin)
+	}
 	publicKey, err := k.findObject(session, pkcs11.CKO_PUBLIC_KEY, options.keyLabel)
 	if err != nil {
 		return fmt.Errorf("find public key: %w", err)
@@ -115,6 +122,27 @@ func (k *tokenKey) findKeyPair(options tokenOptions) (err error) {
 	}
 	k.publicKey = protocol.PublicKey(point)
 	return nil
+}
+
+// needsLoginPerSignature reads CKA_ALWAYS_AUTHENTICATE. A token that lacks the feature may fail to read it.
+func (k *tokenKey) needsLoginPerSignature(session pkcs11.SessionHandle) bool {
+	attributes, err := k.module.GetAttributeValue(session, k.privateKey, []*pkcs11.Attribute{pkcs11.NewAttribute(pkcs11.CKA_ALWAYS_AUTHENTICATE, nil)})
+	return err == nil && slices.ContainsFunc(attributes[0].Value, func(value byte) bool { return value != 0 })
+}
+
+// buildContextLogin returns a function that runs one login at a time, and none after a failure. After a change of the PIN,
+// concurrent logins would otherwise lock the token.
+func (k *tokenKey) buildContextLogin(pin string) func(pkcs11.SessionHandle) error {
+	var mutex sync.Mutex
+	var failure error
+	return func(session pkcs11.SessionHandle) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if failure == nil {
+			failure = k.module.Login(session, pkcs11.CKU_CONTEXT_SPECIFIC, pin)
+		}
+		return failure
+	}
 }
 
 func (k *tokenKey) findObject(session pkcs11.SessionHandle, class uint, label string) (pkcs11.ObjectHandle, error) {
@@ -141,6 +169,11 @@ func (k *tokenKey) signBytes(signedBytes []byte) ([]byte, error) {
 	defer func() { k.sessions <- session }()
 	if err := k.module.SignInit(session, []*pkcs11.Mechanism{pkcs11.NewMechanism(mechanismEdDSA, nil)}, k.privateKey); err != nil {
 		return nil, fmt.Errorf("start signature: %w", err)
+	}
+	if k.logIn != nil {
+		if err := k.logIn(session); err != nil {
+			return nil, fmt.Errorf("log in for the signature: %w", err)
+		}
 	}
 	return k.module.Sign(session, signedBytes)
 }
