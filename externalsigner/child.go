@@ -10,6 +10,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"runtime"
 	"time"
 )
 
@@ -19,7 +20,9 @@ const exitTimeout = time.Second
 // child is one run of a signer's command. Its pipes have deadlines, so neither it nor a process that has inherited
 // them can block a call beyond the timeout.
 type child struct {
-	command       *exec.Cmd
+	command *exec.Cmd
+	// exited receives the result of command.Wait.
+	exited        <-chan error
 	input, output *os.File
 	lines         *bufio.Scanner
 	timeout       time.Duration
@@ -37,18 +40,35 @@ func startChild(ctx context.Context, config *Config) (*child, error) {
 	command.Dir, command.Env = config.Directory, config.Environment
 	command.Stdin, command.Stdout, command.Stderr = childInput, childOutput, os.Stderr
 	closePipes := func() { _, _ = input.Close(), output.Close() }
+	var exited <-chan error
 	err := cmp.Or(inputErr, outputErr)
 	if err == nil {
-		err = command.Start()
+		exited, err = startCommand(command)
 	}
 	if err != nil {
 		closePipes()
 		return nil, err
 	}
 	return &child{
-		command: command, input: input, output: output, lines: newLineScanner(output, maxResponseSize),
+		command: command, exited: exited, input: input, output: output, lines: newLineScanner(output, maxResponseSize),
 		timeout: cmp.Or(config.Timeout, DefaultTimeout), stopWatching: context.AfterFunc(ctx, closePipes),
 	}, nil
+}
+
+// startCommand starts command on a thread that lives as long as the new process, because the parent-death signal is
+// sent when that thread ends. It returns the channel of the result of Wait.
+func startCommand(command *exec.Cmd) (<-chan error, error) {
+	command.SysProcAttr = buildProcessAttributes()
+	started, exited := make(chan error), make(chan error, 1)
+	go func() {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		err := command.Start()
+		if started <- err; err == nil {
+			exited <- command.Wait()
+		}
+	}()
+	return exited, <-started
 }
 
 // exchangeLines sends question, unless it is nil, and decodes the next line into answer.
@@ -85,5 +105,5 @@ func (c *child) stop() error {
 	_, _ = c.input.Close(), c.output.Close()
 	timer := time.AfterFunc(exitTimeout, func() { _ = c.command.Process.Kill() })
 	defer timer.Stop()
-	return c.command.Wait()
+	return <-c.exited
 }
