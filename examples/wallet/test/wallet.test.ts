@@ -58,6 +58,15 @@ async function confirmReview(page: Page, password = PASSWORD): Promise<void> {
   await page.keyboard.press("Enter");
 }
 
+/** Fills the inputs of the backup check from words. */
+async function enterWords(page: Page, words: string[]): Promise<void> {
+  await page.getByLabel("I have written down").check();
+  await page.getByRole("button", { name: "Continue" }).click();
+  const labels = await page.getByText(/^Word \d+$/).allTextContents();
+  assert.deepEqual([labels.length, await page.getByRole("listitem").count()], [3, 0]);
+  for (const label of labels) await page.getByLabel(label, { exact: true }).fill(words[Number(label.split(" ")[1]) - 1]);
+}
+
 function waitForAlert(page: Page, text: string): Promise<void> {
   return page.getByRole("alert").filter({ hasText: text }).waitFor();
 }
@@ -93,13 +102,21 @@ await test("the wallet in a browser", { timeout: 600_000 }, async (context) => {
   const address = sdk.getAddress("kestrel", Buffer.from(publicKey, "hex"));
   let page = await openTab();
 
-  await context.test("a new key has the address of its words, and is stored only encrypted", async () => {
+  await context.test("a new key has the address of the first words shown, needs their backup, and is stored only encrypted", async () => {
     await page.getByRole("button", { name: "Create a new key" }).waitFor();
     await checkLayout(page, "welcome");
     await page.getByRole("button", { name: "Create a new key" }).click();
     const words = await page.getByRole("listitem").allTextContents();
     await checkLayout(page, "backup");
-    await page.getByLabel("I have written down").check();
+    await page.getByRole("button", { name: "Back" }).click();
+    await page.getByRole("button", { name: "Create a new key" }).click();
+    assert.deepEqual(await page.getByRole("listitem").allTextContents(), words);
+    await enterWords(page, words.map((word) => `${word}x`));
+    await submitSetup(page);
+    await waitForAlert(page, "your backup would not restore this key");
+    await checkLayout(page, "check");
+    await page.getByRole("button", { name: "Back" }).click();
+    await enterWords(page, words.map((word) => `${word.toUpperCase()} `));
     await submitSetup(page);
     const seed = restoreSeed(words.join(" "));
     await page.getByText(sdk.getAddress("osprey", sdk.createSigner(seed).publicKey)).waitFor();
