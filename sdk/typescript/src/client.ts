@@ -2,7 +2,7 @@ import { mapConcurrently, submitTransactions } from "./bulk.ts";
 import { type Checkpoint, CHECKPOINT_VERSION } from "./checkpoint.ts";
 import { requireValid } from "./codec.ts";
 import { bindCredentials } from "./credentials.ts";
-import { checkInbound } from "./decline.ts";
+import { checkTransfer } from "./decline.ts";
 import { DepositFollower, type DepositPage, type FollowOptions } from "./deposits.ts";
 import { Endpoint } from "./endpoint.ts";
 import { EndpointPool } from "./endpoints.ts";
@@ -20,9 +20,11 @@ import { AmbiguousIdError, hasTwoSpellings, SpelledPayment } from "./payment-spe
 import { isClaim } from "./payment-text.ts";
 import { findPayment, getPaymentStatus, type Intent, type LedgerPair, PaymentWaiter } from "./payment-wait.ts";
 import type { WebSocketClass } from "./socket.ts";
+import { isStalled } from "./stall.ts";
 import { type Denom, verifyBalances } from "./state.ts";
 import type { Status, UnusedId } from "./status.ts";
 import { computeTimeoutHeight, estimateTip, MAX_TIMEOUT_MS } from "./timeout.ts";
+import { runUntilAbort } from "./timers.ts";
 import { decodeTransaction, MAX_SEQUENCED_VALIDITY_MS, MAX_VALIDITY_MS, parseReceiver, signCancel, type SignedTransaction, signTransaction, type UnsignedTransaction } from "./transaction.ts";
 import { parseBytes } from "./transport.ts";
 import type { UnusualOptions } from "./unusual.ts";
@@ -109,8 +111,10 @@ export type QuoteRequest = Pick<PayRequest, "ledgerId" | "receiver" | "denom" | 
 export interface Quote {
   /** The default fee of such a payment, in base units of its denom. */
   fee: bigint;
-  /** When the block schedule expects the receiver to have the funds, if the payment is submitted now. An outage delays that. */
+  /** When the block schedule expects the receiver to have the funds, if the payment is submitted now. */
   arrivalTime: Date;
+  /** A ledger of the payment that is stalled or unreachable. arrivalTime then does not hold. */
+  stalledLedgerId?: string;
 }
 
 export interface Balances {
@@ -283,36 +287,41 @@ export class Client {
   async quotePayment(request: QuoteRequest, { signal }: CallOptions = {}): Promise<Quote> {
     const [source] = selectRoute(this.#ledgers, request.ledgerId);
     const [destination] = selectRoute(this.#ledgers, parseAddress(request.receiver).ledgerId);
-    const { fee } = await buildEnvelope(source, { id: request.id, denom: request.denom, maxFeeMultiple: request.maxFeeMultiple }, signal);
+    const route = [...new Set([source, destination])];
+    const [{ fee }, ...stalls] = await Promise.all([
+      buildEnvelope(source, { id: request.id, denom: request.denom, maxFeeMultiple: request.maxFeeMultiple }, signal),
+      ...route.map((ledger) => isStalled(ledger, signal)),
+    ]);
+    const stalled = route.find((_, index) => stalls[index]);
     let arrivalTimeMs = Date.now();
-    for (const { config } of new Set([source, destination])) {
+    for (const { config } of route) {
       const marginMs = Math.min(QUOTE_MARGIN_MS, config.blockIntervalMs / 2);
       arrivalTimeMs = getNextSlotTime(config, arrivalTimeMs + marginMs) + marginMs;
     }
-    return { fee, arrivalTime: new Date(arrivalTimeMs) };
+    return { fee, arrivalTime: new Date(arrivalTimeMs), ...(stalled && { stalledLedgerId: stalled.id }) };
   }
 
   /** Signs the transaction of cancelPayment. It submits nothing. */
   async signCancel(signer: Signer, request: CancelRequest, { signal }: CallOptions = {}): Promise<SignedTransaction> {
     const { ledgerId, id, feeDenom, fee, maxFeeMultiple, confirmUnusual } = request;
     const envelope = await buildEnvelope(selectRoute(this.#ledgers, ledgerId)[0], { id, denom: feeDenom, fee, maxFeeMultiple, confirmUnusual }, signal);
-    return signCancel(this.#network, signer, { ...envelope, id, feeDenom });
+    return signCancel(this.#network, bindSignal(signer, signal), { ...envelope, id, feeDenom });
   }
 
-  /** Signs a transfer to the receiver's ledger from the other one, unless that ledger's parameters would decline it. It submits nothing. */
+  /** Signs a transfer to the receiver's ledger from the other one, unless a pause, a missing denom or an inflow limit would now stop it. It submits nothing. */
   async signTransfer(signer: Signer, request: TransferRequest, { signal }: CallOptions = {}): Promise<SignedTransaction> {
     const [destination, source] = selectRoute(this.#ledgers, parseAddress(request.receiver).ledgerId);
     const timeoutBlocks = countBlocks(destination, "timeoutMs", request.timeoutMs ?? DEFAULT_TIMEOUT_MS, MAX_TIMEOUT_MS);
     const [payment, tip] = await Promise.all([buildPayment(source, request, signal), estimateTip(source, destination, signal)]);
-    if (tip.value) checkInbound(payment, destination.id, tip.value);
+    await checkTransfer(payment, payment.listed, destination, tip, signal);
     const transfer = { channelId: request.channelId ?? 0n, timeoutHeight: await computeTimeoutHeight(source, destination, tip.height, timeoutBlocks, signal) };
-    return signTransaction(this.#network, signer, { ...payment, transfer });
+    return signTransaction(this.#network, bindSignal(signer, signal), { ...payment, transfer });
   }
 
   /** Signs a payment within the receiver's ledger. It submits nothing. */
   async signSend(signer: Signer, request: PaymentRequest, { signal }: CallOptions = {}): Promise<SignedTransaction> {
     const [ledger] = selectRoute(this.#ledgers, parseAddress(request.receiver).ledgerId);
-    return signTransaction(this.#network, signer, await buildPayment(ledger, request, signal));
+    return signTransaction(this.#network, bindSignal(signer, signal), await buildPayment(ledger, request, signal));
   }
 
   /**
@@ -388,6 +397,11 @@ function describeId({ publicKey }: Signer, { ledgerId, id }: PayRequest | Cancel
   return { sender: getAddress(ledgerId, publicKey), paymentId: derivePaymentId(id) };
 }
 
+/** Returns a signer whose calls end when signal aborts. A later signature is discarded. */
+function bindSignal(signer: Signer, signal?: AbortSignal): Signer {
+  return { publicKey: signer.publicKey, sign: (message) => runUntilAbort(() => signer.sign(message), signal) };
+}
+
 function countBlocks({ config }: Ledger, field: string, durationMs: number, maxDurationMs: number): bigint {
   if (!(durationMs > 0 && durationMs <= maxDurationMs)) {
     throw new RejectionError("invalid_field", `${field} is ${durationMs}, expected 1 to ${maxDurationMs}`);
@@ -395,12 +409,12 @@ function countBlocks({ config }: Ledger, field: string, durationMs: number, maxD
   return BigInt(Math.min(Math.ceil(durationMs / config.blockIntervalMs), Math.floor(maxDurationMs / config.blockIntervalMs)));
 }
 
-async function buildPayment(source: Ledger, request: PaymentRequest, signal?: AbortSignal): Promise<UnsignedTransaction> {
+async function buildPayment(source: Ledger, request: PaymentRequest, signal?: AbortSignal): Promise<UnsignedTransaction & { listed: Denom }> {
   const { receiver, denom, amount, memo } = request;
   return { ...(await buildEnvelope(source, request, signal)), receiver, denom, amount, memo };
 }
 
-/** Returns the fields that a payment shares with a cancel. */
+/** Returns the fields that a payment shares with a cancel, and the parameters of its denom. */
 async function buildEnvelope(source: Ledger, request: Omit<PaymentRequest, "receiver" | "amount">, signal?: AbortSignal) {
   const { id, denom, confirmUnusual } = request;
   const maxValidityMs = request.sequence === undefined ? MAX_VALIDITY_MS : MAX_SEQUENCED_VALIDITY_MS;
@@ -415,5 +429,5 @@ async function buildEnvelope(source: Ledger, request: Omit<PaymentRequest, "rece
   const sequence = request.sequence === undefined ? undefined : { number: request.sequence, validFromHeight: tip.height };
   const { minimumFee } = listed;
   const fee = request.fee ?? selectDefaultFee(minimumFee, tip.feeClass, request);
-  return { ledgerId: source.id, validUntilHeight: tip.height + validityBlocks, id, sequence, fee, minimumFee, confirmUnusual };
+  return { ledgerId: source.id, validUntilHeight: tip.height + validityBlocks, id, sequence, fee, minimumFee, confirmUnusual, listed };
 }

@@ -1,7 +1,9 @@
 // Why a destination declines a transfer: foreseen before signing, and proven afterwards.
 
+import { formatAmount } from "./amount.ts";
 import { decodeWhole, type Reader } from "./codec.ts";
-import { RejectionError } from "./errors.ts";
+import { RejectionError, UnavailableError } from "./errors.ts";
+import type { Ledger } from "./ledger.ts";
 import { type Denom, MAX_DENOMS } from "./state.ts";
 import type { DeclineCause } from "./status.ts";
 import type { UnsignedTransaction } from "./transaction.ts";
@@ -9,18 +11,35 @@ import type { UnsignedTransaction } from "./transaction.ts";
 export const INBOUND_HISTORY_KEY = Uint8Array.of(13);
 const MAX_INBOUND_CHANGES = 16;
 
-/** Throws if the ledger destinationId, which has denoms, would decline the transfer of payment. */
-export function checkInbound(payment: UnsignedTransaction, destinationId: string, denoms: Denom[]): void {
-  const homePrefix = `${destinationId}/`;
-  const name = payment.denom.startsWith(homePrefix) ? payment.denom.slice(homePrefix.length) : `${payment.ledgerId}/${payment.denom}`;
-  const denom = denoms.find((listed) => listed.name === name);
-  const createError = (code: string, reason: string) => new RejectionError(code, `${destinationId} would decline the transfer: ${reason}`);
+/**
+ * Throws if a ledger would now refuse or decline the transfer of payment, whose denom on the paying ledger is sent.
+ * tip is that of destination, and has no denoms while that is unreachable.
+ */
+export async function checkTransfer(payment: UnsignedTransaction, sent: Denom, destination: Ledger, tip: { height: bigint; value?: Denom[] }, signal?: AbortSignal): Promise<void> {
+  if (sent.paused) throw new RejectionError("denom_paused", `${payment.ledgerId} has paused the transfers of ${sent.name}`);
+  if (!tip.value) return;
+  const homePrefix = `${destination.id}/`;
+  const isVoucher = payment.denom.startsWith(homePrefix);
+  const name = isVoucher ? payment.denom.slice(homePrefix.length) : `${payment.ledgerId}/${payment.denom}`;
+  const denom = tip.value.find((listed) => listed.name === name);
+  const createError = (code: string, reason: string) => new RejectionError(code, `${destination.id} would decline the transfer: ${reason}`);
   if (!denom) throw createError("unknown_denom", `it has not listed ${name}`);
   if (denom.paused) throw createError("denom_paused", `it has paused ${name}`);
   const { maxInflow } = denom.flowLimit;
-  if (maxInflow > 0n && payment.amount > maxInflow - payment.fee / 3n) {
-    throw createError("flow_limit_exceeded", `amount ${payment.amount} and its delivery share exceed the inflow limit of ${maxInflow}`);
-  }
+  if (maxInflow === 0n) return;
+  const format = (amount: bigint) => formatAmount(amount, { ...(isVoucher ? denom : sent), name: sent.name });
+  const checkQuota = (quota: bigint, quotaName: string) => {
+    if (payment.amount <= quota - payment.fee / 3n) return;
+    throw createError("flow_limit_exceeded", `${format(payment.amount)} and a third of the fee exceed its ${quotaName} of ${format(quota)}`);
+  };
+  checkQuota(maxInflow, "inflow limit");
+  const usedAmount = await destination.inflowUsage.getUsedAmount(tip.value.indexOf(denom), tip.height, signal).catch((error: unknown) => {
+    // Signing does not need the destination.
+    if (!(error instanceof UnavailableError)) throw error;
+    return 0n;
+  });
+  // Governance can lower the limit below the used quota.
+  checkQuota(usedAmount < maxInflow ? maxInflow - usedAmount : 0n, "remaining inflow quota");
 }
 
 /** Returns why the block at height declined a packet. history is the encoded inbound history of that or a later block. */

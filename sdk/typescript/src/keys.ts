@@ -48,7 +48,7 @@ export function parseAddress(text: string): { ledgerId: string; address: Uint8Ar
   const decoded = bech32m.decodeUnsafe(text.trim()) as ReturnType<typeof bech32m.decode> | undefined;
   const address = decoded && (bech32m.fromWordsUnsafe(decoded.words) as Uint8Array | undefined);
   if (!decoded || address?.length !== ADDRESS_SIZE) {
-    throw new RejectionError("invalid_field", `"${sanitizeText(text)}" is not a bech32m address with a valid checksum`);
+    throw new RejectionError("invalid_field", `"${sanitizeText(text)}" is not an address with a valid checksum; check it for a typo`);
   }
   return { ledgerId: decoded.prefix, address };
 }

@@ -18,6 +18,7 @@ import { isCertainOverload, LagError, UnavailableError, UntrustedSetError } from
 import { parseFeeClass } from "./fee.ts";
 import { computeBlockHash, decodeHeader, getCommitTime, type Header, parseTrustedHeader, type TrustedHeader, verifyHeader } from "./header.ts";
 import { History } from "./history.ts";
+import { InflowUsage } from "./inflow.ts";
 import { Memo } from "./memo.ts";
 import { getNextSlotTime, type LedgerCheckpoint, type LedgerConfig } from "./network.ts";
 import { type Operators, parseTip } from "./operators.ts";
@@ -57,6 +58,7 @@ export class Ledger {
   readonly sequencedWaits: SequencedWaits;
   readonly history: History;
   readonly payments = new PaymentFinder(this);
+  readonly inflowUsage = new InflowUsage(this);
   /** The latest proven list. Denoms are only appended, so its names stay valid. */
   denoms: Denom[] = [];
   /** Where the latest wait ended, until a query has used it. */

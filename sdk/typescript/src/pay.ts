@@ -34,7 +34,7 @@ export async function completePayment(ledgers: LedgerPair, payment: Payment, opt
       if (found.state === "unused") throw error;
       return found;
     }
-    const status = await waiter.followTransaction(transaction, true).catch((error: unknown) => {
+    const status = await waiter.followTransaction(transaction, true, { keepsRejection: true }).catch((error: unknown) => {
       const isStale = hasCode(error, "timeout_passed") || (hasCode(error, "fee_too_low") && !payment.hasFixedFee);
       if (!isStale) throw error;
     });

@@ -65,8 +65,11 @@ export class PaymentWaiter {
     this.#options = options;
   }
 
-  /** Returns the status of the transaction that uses the ID, or `not_included` if the ID is unused after transaction has expired. */
-  async followTransaction(transaction: SignedTransaction, isSubmitting: boolean): Promise<Status> {
+  /**
+   * Returns the status of the transaction that uses the ID, or `not_included` if the ID is unused after transaction has expired.
+   * With keepsRejection, an expiry does not replace a rejection, which the next transaction would get too.
+   */
+  async followTransaction(transaction: SignedTransaction, isSubmitting: boolean, { keepsRejection = false } = {}): Promise<Status> {
     const result = await this.#raceTransaction(transaction, isSubmitting).catch((error: unknown) => {
       if (!(error instanceof RejectionError || error instanceof HistoryPrunedError) || this.#reported?.included) throw error;
       return error;
@@ -75,6 +78,7 @@ export class PaymentWaiter {
     // The cause of a rejection may be a pooled transaction with the same ID, which the next block executes.
     const found = await this.findWinner(result instanceof RejectionError ? this.#ledgers[0].verifiedHeight + 1n : 0n);
     if (found.state !== "unused") return found;
+    if (keepsRejection && result instanceof RejectionError) throw result;
     if (result instanceof Error && found.unusedHeight < transaction.validUntilHeight) throw result;
     return { id: transaction.id, state: "not_included", paymentId: found.paymentId };
   }

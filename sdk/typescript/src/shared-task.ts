@@ -1,4 +1,4 @@
-import { onAbort } from "./timers.ts";
+import { runUntilAbort } from "./timers.ts";
 
 /** One computation whose result several callers await. It is aborted once all of them have aborted. */
 export class SharedTask<Value> {
@@ -17,14 +17,10 @@ export class SharedTask<Value> {
   }
 
   async getResult(signal?: AbortSignal): Promise<Value> {
-    let removeListener: (() => void) | undefined;
     this.#callerCount++;
     try {
-      await Promise.race([this.#result, new Promise((resolve) => (removeListener = onAbort(signal, resolve)))]);
-      signal?.throwIfAborted();
-      return await this.#result;
+      return await runUntilAbort(() => this.#result, signal);
     } finally {
-      removeListener?.();
       if (--this.#callerCount === 0) this.#controller.abort();
     }
   }

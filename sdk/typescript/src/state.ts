@@ -13,6 +13,7 @@ const COMMITMENT_KEY_PREFIX = 1;
 const RECEIPT_KEY_PREFIX = 3;
 const RECEIVE_STATE_KEY_PREFIX = 4;
 const SEQUENCE_KEY_PREFIX = 9;
+const FLOW_USAGE_KEY_PREFIX = 12;
 export const MAX_DENOMS = 256;
 const MAX_STATE_PROOF_SIZE = 80 << 10;
 /** Field numbers of ICS-23's CommitmentProof, NonExistenceProof, ExistenceProof and InnerOp. */
@@ -97,6 +98,10 @@ export function buildReceiptKey({ streamId, batchIndex }: { streamId: bigint; ba
 
 export function buildReceiveStateKey({ streamId }: { streamId: bigint }): Uint8Array {
   return buildStateKey(RECEIVE_STATE_KEY_PREFIX, streamId);
+}
+
+export function buildFlowUsageKey(pageIndex: number): Uint8Array {
+  return buildStateKey(FLOW_USAGE_KEY_PREFIX, BigInt(pageIndex));
 }
 
 export function buildSequenceKey(address: Uint8Array): Uint8Array {

@@ -24,6 +24,20 @@ function runAbortCallbacks(this: AbortSignal): void {
   abortCallbacks.get(this)?.forEach((callback) => callback());
 }
 
+/** Returns the result of a task that cannot be aborted, or throws the reason of signal without waiting for it. */
+export async function runUntilAbort<Value>(task: () => Value | Promise<Value>, signal?: AbortSignal): Promise<Value> {
+  signal?.throwIfAborted();
+  const result = task();
+  let removeListener: (() => void) | undefined;
+  try {
+    await Promise.race([result, new Promise((resolve) => (removeListener = onAbort(signal, resolve)))]);
+    signal?.throwIfAborted();
+    return await result;
+  } finally {
+    removeListener?.();
+  }
+}
+
 /** Resolves after durationMs, or throws the reason of signal. */
 export async function sleep(durationMs: number, signal?: AbortSignal): Promise<void> {
   let timer: ReturnType<typeof setTimeout> | undefined;

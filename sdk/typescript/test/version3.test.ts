@@ -1,8 +1,10 @@
 // Account sequences and declined transfers, on a devnet of their own.
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { test } from "node:test";
-import { Client, getAddress, parseKeyFile, parseNetwork, type RejectionError, type Status, verifyProofFile } from "../src/index.ts";
+import { setTimeout } from "node:timers/promises";
+import { Client, getAddress, parseKeyFile, parseNetwork, type RejectionError, signTransaction, type Status, verifyProofFile } from "../src/index.ts";
 import { streamUpdate } from "./faults.ts";
 import { startDevnet } from "./harness.ts";
 
@@ -93,12 +95,41 @@ await test("protocol version 3 on a devnet", { timeout: 600_000 }, async (contex
     assert.deepEqual(await Promise.all(transactions.map(getResult)), sequences.map((sequence) => (sequence < 90n ? "executed" : "wrong_sequence")));
   });
 
+  await context.test("an abort ends a call whose signer never answers", async () => {
+    const request = { ...payment, ledgerId: "kestrel", id: "unsigned", feeDenom: "uusd" };
+    for (const [call, receiver] of [["pay", payment.receiver], ["pay", getAddress("kestrel", alice.publicKey)], ["cancelPayment", ""]] as const) {
+      const controller = new AbortController();
+      const sign = () => new Promise<Uint8Array>(() => setImmediate(() => controller.abort()));
+      const result = client[call]({ publicKey: alice.publicKey, sign }, { ...request, receiver }, controller);
+      await assert.rejects(Promise.race([result, once(controller.signal, "abort").then(() => setTimeout(1000))]), { name: "AbortError" });
+    }
+  });
+
+  await context.test("a rejection ends a payment although its transaction expires before the next lookup", async () => {
+    let signatureCount = 0;
+    const sign = (message: Uint8Array<ArrayBuffer>) => (++signatureCount > 1 ? assert.fail("the payment is signed again") : alice.sign(message));
+    const request = { ...payment, ledgerId: "kestrel", id: "unfunded", amount: 1n << 200n, validityMs: 10_000 };
+    let hasExpired = false;
+    // The lookup that follows the rejection is of a block after the validity window.
+    const waitForExpiry = client.signTransfer(alice, request).then((signed) => client.wait(signed, { signal })).then(() => setTimeout(1000)).then(() => (hasExpired = true));
+    const delayLookups: typeof fetch = async (url, options) => {
+      if (!hasExpired && (url as string).includes("Payment")) return new Response(null, { status: 500 });
+      return fetch(url, options);
+    };
+    await assert.rejects(new Client(network, { fetch: delayLookups }).pay({ publicKey: alice.publicKey, sign }, request, { signal }), { code: "insufficient_funds" });
+    await waitForExpiry;
+  });
+
   await context.test("a decline is proven before and after the refund", async () => {
     await governOsprey("flow-limit", "--max-inflow 1001");
     await assert.rejects(client.signTransfer(alice, { ...payment, amount: 1001n }), { code: "flow_limit_exceeded" });
     await client.submitAndWait(await client.signTransfer(alice, payment), { signal });
     const statuses: Status[] = [];
-    const signed = await client.signTransfer(alice, { ...payment, timeoutMs: 15_000 });
+    const message = /0.0005 USD and a third of the fee exceed its remaining inflow quota of 0 USD/;
+    await assert.rejects(client.pay(alice, { ...payment, ledgerId: "kestrel", id: "over-quota", amount: 500n }, { signal }), { code: "flow_limit_exceeded", message });
+    const [source, destination] = await Promise.all(["kestrel", "osprey"].map((ledgerId) => client.getBalances(getAddress(ledgerId, alice.publicKey))));
+    const transfer = { channelId: 0n, timeoutHeight: destination.height + 31n };
+    const signed = await signTransaction(network, alice, { ...payment, ledgerId: "kestrel", fee: 3n, validUntilHeight: source.height + 400n, transfer });
     const { declined } = await client.submitAndWait(signed, { signal, onProgress: (status) => statuses.push(status) });
     assert.deepEqual(statuses.slice(-2).map((status) => `${status.state} ${status.declined?.cause}`), ["saved over_limit", "refunded over_limit"]);
     assert.deepEqual((await client.getStatus(signed)).declined, declined);
@@ -106,8 +137,9 @@ await test("protocol version 3 on a devnet", { timeout: 600_000 }, async (contex
     assert.equal(verifyProofFile(network, readFile("refund.proof")).declined?.cause, "over_limit");
   });
 
-  await context.test("a transfer to a paused denom is not signed", async () => {
+  await context.test("a transfer to or from a paused denom is not signed", async () => {
     await governOsprey("pause");
     await assert.rejects(client.signTransfer(alice, payment), { code: "denom_paused" });
+    await assert.rejects(client.signTransfer(alice, { ...payment, receiver: getAddress("kestrel", alice.publicKey), denom: "kestrel/uusd" }), { code: "denom_paused" });
   });
 });
