@@ -15,7 +15,8 @@ export interface Funds {
 export class Account {
   readonly address: string;
   readonly element: HTMLElement;
-  funds: Funds[] = [];
+  /** Is undefined until a balance is proven. */
+  funds?: Funds[];
   readonly #client: Client;
   readonly #ledgerId: string;
   readonly #list = createElement("ul", "");
@@ -46,7 +47,7 @@ export class Account {
       updateChildren(this.#list, items.length > 0 ? items : [createElement("li", "hint", "No funds yet. Give this address to the sender.")]);
       this.#status.textContent = `Verified at block ${this.#height}`;
     } catch {
-      this.#status.textContent = this.#height ? `No answer since block ${this.#height}. Retrying…` : "No answer. Retrying…";
+      this.#status.textContent = this.#height ? `No answer since block ${this.#height}. Retrying…` : "No answer, so the balance is unknown. Retrying…";
     }
   }
 

@@ -38,7 +38,7 @@ async function showWallet(network: Network, store: Store, key: EncryptedKey): Pr
 
   const refreshAccount = async (account: Account) => {
     await account.refreshBalances();
-    form.showFunds(accounts.flatMap(({ funds }) => funds));
+    form.showFunds(accounts.flatMap(({ funds }) => funds ?? []), accounts.every(({ funds }) => funds));
   };
   const pollAccount = async (account: Account) => {
     if (!document.hidden) await refreshAccount(account);

@@ -8,6 +8,7 @@ interface StateText {
   explanation: string;
 }
 
+const SIGNATURE_SIZE = 64;
 const DELIVERED: StateText = { label: "Delivered", className: "paid", explanation: "" };
 const SENDING: StateText = { label: "Sending", className: "pending", explanation: "Do not send it again. If you close this page, the outcome shows when you return." };
 const NOT_SENT: StateText = { label: "Not sent", className: "unpaid", explanation: "You paid nothing, and this payment can no longer execute." };
@@ -24,8 +25,20 @@ const STATE_TEXTS: Record<State, StateText> = {
   conflict: NOT_SENT,
 };
 
-export function describeState({ state }: Payment): string {
-  return STATE_TEXTS[state].label;
+function getStateText({ state, refundTime }: Payment): StateText {
+  if (state !== "saved" || !refundTime) return STATE_TEXTS[state];
+  const explanation = `The amount and a third of the fee will be refunded at about ${formatTime(refundTime)}, even if you close this page.`;
+  return { label: "Declined", className: "unpaid", explanation };
+}
+
+export function describeState(payment: Payment): string {
+  return getStateText(payment).label;
+}
+
+/** Returns the ID and the bytes that the signature covers. Unlike the ID alone, they can prove that a transaction never executed. */
+function formatReference({ transactionId, encoded }: Payment): string {
+  const base64 = btoa(String.fromCharCode(...encoded.subarray(0, -SIGNATURE_SIZE)));
+  return `${transactionId}.${base64.replaceAll("+", "-").replaceAll("/", "_").replaceAll("=", "")}`;
 }
 
 export function formatTime(time: Date): string {
@@ -38,8 +51,11 @@ export function showPayments(payments: Payment[]): void {
   updateChildren(getElement("payments", HTMLOListElement), payments.toReversed().map(createItem));
 }
 
-function createItem({ state, amount, fee, unit, receiver, memo, reason = "", confirmationTime, transactionId }: Payment): HTMLElement {
-  const { label, className, explanation } = STATE_TEXTS[state];
+function createItem(payment: Payment): HTMLElement {
+  const { amount, fee, unit, receiver, memo, reason = "", confirmationTime, transactionId } = payment;
+  const text = getStateText(payment);
+  const { label, className, explanation } = text;
+  const [name, identifier] = text === SENDING || text === NOT_SENT ? ["Reference ", formatReference(payment)] : ["Transaction ", transactionId];
   return createElement(
     "li",
     "card",
@@ -48,6 +64,6 @@ function createItem({ state, amount, fee, unit, receiver, memo, reason = "", con
     memo && createElement("p", "", "Memo: ", createElement("bdi", "", memo)),
     (reason || explanation) && createElement("p", "", `${reason} ${explanation}`),
     createElement("p", "hint", `${formatTime(confirmationTime)} · fee ${formatAmount(fee, unit)}`),
-    createElement("p", "hint", "Transaction ", createElement("code", "", transactionId)),
+    createElement("p", "hint", name, createElement("code", "", identifier)),
   );
 }

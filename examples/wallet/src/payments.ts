@@ -9,7 +9,7 @@
 //  - Nothing is submitted that is not stored, and nothing is signed again.
 //  - A payment is finished only by a proof. A rejection or a timeout is only shown as a reason.
 
-import { type Client, type Denom, formatAmount, getAddress, type Network, parseAmount, RejectionError, type SignedTransaction, type Signer, type Status, validateAddress } from "@proofrelay/client";
+import { type Balances, type Client, type Denom, formatAmount, getAddress, type Network, parseAmount, type Quote, RejectionError, type SignedTransaction, type Signer, type Status, validateAddress } from "@proofrelay/client";
 import { type Intent, isFinished, type Payment, type Store } from "./store.ts";
 
 export const REQUEST_TIMEOUT_MS = 20_000;
@@ -29,7 +29,8 @@ export interface Draft {
 export interface Review {
   intent: Intent;
   sender: string;
-  arrivalTime: Date;
+  /** Is undefined if the latest quote has failed. */
+  arrival?: Omit<Quote, "fee">;
   /** The number of stored payments that the review has considered. */
   paymentCount: number;
   /** A recent payment to the same receiver that this one may repeat by mistake. */
@@ -57,23 +58,39 @@ export class Payments {
     if (requestedAmount === 0n) throw new Error("the amount must be above 0");
     const id = crypto.randomUUID();
     const options = { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) };
-    const [{ fee, arrivalTime }, { amounts }] = await Promise.all([
+    const payments = await this.#store.listPayments();
+    const [{ fee, ...arrival }, balances] = await Promise.all([
       this.#client.quotePayment({ ledgerId, receiver, denom: denom.name, id }, options),
       this.#client.getBalances(sender, options),
     ]);
-    const balance = amounts.get(denom.name) ?? 0n;
+    const pending = payments.filter((payment) => payment.state === "pending" && payment.sender === sender && payment.unit.name === denom.name);
+    const balance = await this.#computeAvailable(balances, denom, pending, options.signal);
     const amount = requestedAmount ?? balance - fee;
-    if (amount <= 0n || amount + fee > balance) throw new Error(`your balance of ${formatAmount(balance, denom)} does not cover the amount and the fee of ${formatAmount(fee, denom)}`);
+    if (amount <= 0n || amount + fee > balance) {
+      const note = pending.length > 0 ? " after pending payments" : "";
+      throw new Error(`your balance of ${formatAmount(balance, denom)}${note} does not cover the amount and the fee of ${formatAmount(fee, denom)}`);
+    }
     const intent = { id, ledgerId, receiver, unit: { name: denom.name, symbol: denom.symbol, decimals: denom.decimals }, amount, fee, memo };
     await this.#checkIntent(publicKey, intent, options.signal);
-    const payments = await this.#store.listPayments();
     const similar = payments.findLast((payment) => payment.sender === sender && isSimilar(payment, intent));
-    return { intent, sender, arrivalTime, paymentCount: payments.length, similar };
+    return { intent, sender, arrival, paymentCount: payments.length, similar };
+  }
+
+  /** Returns the balance of denom less those of pending that a block above its height has executed or can execute. */
+  async #computeAvailable({ height, amounts }: Balances, denom: Denom, pending: Payment[], signal: AbortSignal): Promise<bigint> {
+    // The stored state can be behind the balance, so the statuses are queried after it.
+    const statuses = await this.#client.getStatuses(pending, { signal });
+    return pending.reduce((available, { amount, fee }, index) => {
+      const { state, included } = statuses[index];
+      const isOutstanding = included ? included.height > height && state !== "cancelled" : state === "unknown" || state === "pending";
+      // The ledger refuses a payment that the balance does not cover.
+      return isOutstanding && amount + fee <= available ? available - amount - fee : available;
+    }, amounts.get(denom.name) ?? 0n);
   }
 
   /** The next block of each ledger decides the arrival, so a quote is outdated within seconds. */
-  async quoteArrival({ id, ledgerId, receiver, unit }: Intent, signal: AbortSignal): Promise<Date> {
-    return (await this.#client.quotePayment({ id, ledgerId, receiver, denom: unit.name }, { signal })).arrivalTime;
+  quoteArrival({ id, ledgerId, receiver, unit }: Intent, signal: AbortSignal): Promise<Quote> {
+    return this.#client.quotePayment({ id, ledgerId, receiver, denom: unit.name }, { signal });
   }
 
   /** Signs and stores the payment, unless signal aborts first. The store's announcement then makes each tab call followUnfinished. */
@@ -108,7 +125,7 @@ export class Payments {
   async #followPayment({ index, encoded }: Payment): Promise<void> {
     const storeStatus = ({ state, declined }: Status) => {
       const reason = declined && `The receiving ledger declined it (${declined.cause.replaceAll("_", " ")}).`;
-      return state === "unknown" || state === "pending" ? undefined : this.#store.updatePayment(index, state, reason);
+      return state === "unknown" || state === "pending" ? undefined : this.#store.updatePayment(index, state, reason, declined?.refundTime);
     };
     const options = { until: "credited", onProgress: (status: Status) => void storeStatus(status) } as const;
     for (let isRejected = false; ; ) {

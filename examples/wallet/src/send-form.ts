@@ -39,13 +39,14 @@ export class SendForm {
     this.#select.addEventListener("change", () => this.#showUnit());
   }
 
-  showFunds(funds: Funds[]): void {
+  /** isComplete means that the balances of both ledgers are proven. */
+  showFunds(funds: Funds[], isComplete: boolean): void {
     // A choice whose balance is gone stays, so that a typed amount never silently becomes one of another token.
     const selected = this.#findSelected();
     const isKept = selected && this.#amount.value !== "" && !funds.some((other) => formatValue(other) === formatValue(selected));
     this.#funds = isKept ? [...funds, selected] : funds;
     const options = this.#funds.map((entry) => new Option(`${formatUnit(entry.denom)} on ${capitalize(entry.ledgerId)}`, formatValue(entry)));
-    updateChildren(this.#select, options.length > 0 ? options : [new Option("No funds yet", "")]);
+    updateChildren(this.#select, options.length > 0 ? options : [new Option(isComplete ? "No funds yet" : "Balance unknown", "")]);
     if (selected && this.#funds.some((other) => formatValue(other) === formatValue(selected))) this.#select.value = formatValue(selected);
     this.#showUnit();
     if (selected) this.#clearOutdatedAmount(selected.denom);
@@ -72,6 +73,7 @@ export class SendForm {
     const funds = this.#findSelected();
     if (!funds) throw new Error("choose what to pay with");
     const [receiver, amount, memo] = ["receiver", "amount", "memo"].map((id) => getElement(id, HTMLInputElement).value);
+    checkSeparator(amount);
     const review = await this.#payments.reviewDraft(this.#key.publicKey, { ledgerId: funds.ledgerId, denom: funds.denom, receiver, amount, memo });
     showReview(review);
     this.#shown = { review, controller: new AbortController() };
@@ -83,9 +85,9 @@ export class SendForm {
   async #refreshArrival(review: Review, signal: AbortSignal): Promise<void> {
     for (;;) {
       await new Promise((resolve) => setTimeout(resolve, QUOTE_INTERVAL_MS));
-      const arrivalTime = await this.#payments.quoteArrival(review.intent, signal).catch(() => undefined);
+      const arrival = await this.#payments.quoteArrival(review.intent, signal).catch(() => undefined);
       if (signal.aborted) return;
-      if (arrivalTime) showReview({ ...review, arrivalTime });
+      showReview({ ...review, arrival });
     }
   }
 
@@ -113,15 +115,30 @@ function formatValue({ ledgerId, denom }: Funds): string {
   return `${ledgerId} ${denom.name}`;
 }
 
-function showReview({ intent: { ledgerId, receiver, unit, amount, fee, memo }, arrivalTime, similar }: Review): void {
-  const seconds = Math.max(1, Math.ceil((arrivalTime.getTime() - Date.now()) / 1000));
+/** Throws if the point in amount can separate thousands in one of the browser's languages. */
+function checkSeparator(amount: string): void {
+  const match = /^([1-9]\d{0,2})\.(\d{3})(?!\d)/.exec(amount.trim());
+  if (!match || !navigator.languages.some((language) => (1.5).toLocaleString(language).includes(","))) return;
+  const [text, integer, fraction] = match;
+  const decimal = fraction.endsWith("0") ? String(Number(text)) : `${text}0`;
+  throw new Error(`do you mean ${integer}${fraction} or ${decimal}? Enter one of these`);
+}
+
+function describeArrival(arrival: Review["arrival"]): string {
+  if (!arrival) return "Unknown, because the network does not answer";
+  if (arrival.stalledLedgerId) return `Unknown, because ${capitalize(arrival.stalledLedgerId)} is stalled or unreachable`;
+  const seconds = Math.max(1, Math.ceil((arrival.arrivalTime.getTime() - Date.now()) / 1000));
+  return `In about ${seconds} ${seconds === 1 ? "second" : "seconds"}`;
+}
+
+function showReview({ intent: { ledgerId, receiver, unit, amount, fee, memo }, arrival, similar }: Review): void {
   const details = {
     Amount: formatAmount(amount, unit),
     To: createElement("code", "", receiver),
     ...(memo && { Memo: memo }),
     Fee: formatAmount(fee, unit),
     Total: `${formatAmount(amount + fee, unit)} from ${capitalize(ledgerId)}`,
-    Arrival: `In about ${seconds} ${seconds === 1 ? "second" : "seconds"}`,
+    Arrival: describeArrival(arrival),
   };
   updateChildren(getElement("review-details", HTMLElement), Object.entries(details).flatMap(([name, value]) => [createElement("dt", "", name), createElement("dd", "", value)]));
   getElement("repeat-warning", HTMLElement).textContent = similar

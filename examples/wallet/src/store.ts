@@ -32,6 +32,8 @@ export interface Payment extends Intent {
   state: State;
   /** Why the state has not advanced, or why the payment failed. */
   reason?: string;
+  /** When a declined transfer becomes refundable. */
+  refundTime?: Date;
 }
 
 interface Schema extends DBSchema {
@@ -98,11 +100,14 @@ export class Store {
   }
 
   /** Ignores a state that is behind the one that another tab has stored. */
-  async updatePayment(index: number, state: State, reason?: string): Promise<void> {
+  async updatePayment(index: number, state: State, reason?: string, refundTime?: Date): Promise<void> {
     const transaction = this.#database.transaction("payments", "readwrite", DURABLE);
     const payment = await transaction.store.get(index);
     if (!payment || isFinished(payment) || (state === "pending" && payment.state !== "pending")) return;
-    await this.#commit(transaction.store.put({ ...payment, state, reason: reason ?? (state === "not_included" ? payment.reason : undefined) }), transaction);
+    // A decline is final, but not every status has its proof.
+    const keepsReason = state === "not_included" || !!payment.refundTime;
+    const update = { state, reason: reason ?? (keepsReason ? payment.reason : undefined), refundTime: refundTime ?? payment.refundTime };
+    await this.#commit(transaction.store.put({ ...payment, ...update }), transaction);
   }
 
   async #commit(write: Promise<unknown>, { done }: { done: Promise<void> }): Promise<void> {

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import type { AddressInfo } from "node:net";
 import { join } from "node:path";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
 import type { Page } from "playwright-core";
 import vectors from "../../../docs/mnemonic-vectors.json" with { type: "json" };
 import * as sdk from "../../../sdk/typescript/src/index.ts";
@@ -15,6 +15,7 @@ import { buildSite, serveSite } from "../site.ts";
 
 const PASSWORD = "correct horse battery";
 const MEMO = `<img src=x onerror="alert(1)"> \u202Eorder ${"7".repeat(60)}`;
+const USD = { name: "uusd", symbol: "USD", decimals: 6 };
 const PHONE = { width: 320, height: 640 };
 const DESKTOP = { width: 1100, height: 800 };
 const ACTION_TIMEOUT_MS = 90_000;
@@ -78,7 +79,7 @@ function waitForPayment(page: Page, amount: string, state: string): Promise<void
 await test("the wallet in a browser", { timeout: 600_000 }, async (context) => {
   const browser = await launchBrowser(context);
   if (!browser) return;
-  const { readFile, processes } = await startDevnet(context, "--validators 1 --relayers 1 --gateways 1 --block-intervals 300ms,500ms");
+  const { readFile, runCommand, processes } = await startDevnet(context, "--validators 1 --relayers 1 --gateways 1 --block-intervals 300ms,500ms");
   const networkText = readFile("devnet/network.toml").toString();
   const network = sdk.parseNetwork(networkText);
   const server = await serveSite(await buildSite(networkText), 0);
@@ -97,6 +98,14 @@ await test("the wallet in a browser", { timeout: 600_000 }, async (context) => {
     await prepare?.(tab);
     await tab.goto(`http://127.0.0.1:${(server.address() as AddressInfo).port}/`);
     return tab;
+  };
+  const blockSubmissions = (tab: Page) => Promise.all([tab.routeWebSocket(/./, (socket) => socket.close()), tab.route(/SubmitTransactions|WatchTransaction/, (route) => route.abort())]);
+  const pauseProcess = (subtest: TestContext, prefix: string) => {
+    const pid = processes.find(({ name }) => name.startsWith(prefix))?.pid ?? assert.fail(`the devnet has no ${prefix}`);
+    const resumeProcess = () => process.kill(pid, "SIGCONT");
+    process.kill(pid, "SIGSTOP");
+    subtest.after(resumeProcess);
+    return resumeProcess;
   };
   const [{ input: mnemonic, public_key: publicKey }] = vectors.valid;
   const address = sdk.getAddress("kestrel", Buffer.from(publicKey, "hex"));
@@ -143,10 +152,32 @@ await test("the wallet in a browser", { timeout: 600_000 }, async (context) => {
 
   await context.test("an invalid draft names its cause", async () => {
     const receiver = createReceiver("osprey");
-    for (const [to, amount, cause] of [[receiver.slice(0, -1), "1", "valid checksum"], [receiver, "1,5", "has a comma"], [receiver, "0", "above 0"], [receiver, "100", "does not cover"]]) {
+    for (const [to, amount, cause] of [[receiver.slice(0, -1), "1", "check it for a typo"], [receiver, "1,5", "has a comma"], [receiver, "0", "above 0"], [receiver, "100", "does not cover"]]) {
       await submitDraft(page, to, amount);
       await waitForAlert(page, cause);
     }
+  });
+
+  await context.test("a point that may separate thousands gets a question only in a language with a decimal comma", async () => {
+    const receiver = createReceiver("osprey");
+    const tab = await openTab((created) => created.addInitScript('Object.defineProperty(navigator, "languages", { value: ["de-DE"] })'));
+    for (const [amount, question] of [["1.000", "Do you mean 1000 or 1?"], ["12.345 USD", "Do you mean 12345 or 12.3450?"]]) {
+      await submitDraft(tab, receiver, amount);
+      await waitForAlert(tab, question);
+    }
+    for (const [current, amount] of [[tab, "12.3450"], [page, "12.345"]] as const) {
+      await submitDraft(current, receiver, amount);
+      await current.getByRole("dialog").getByText("12.345 USD", { exact: true }).waitFor();
+      await current.keyboard.press("Escape");
+    }
+    await tab.close();
+  });
+
+  await context.test("a balance that no endpoint proves is unknown", async () => {
+    const tab = await openTab((created) => Promise.all([created.routeWebSocket(/./, (socket) => socket.close()), created.route(/proofrelay\.v1/, (route) => route.abort())]));
+    await tab.getByText("the balance is unknown").nth(1).waitFor();
+    assert.deepEqual(await tab.getByLabel("Pay with").locator("option").allTextContents(), ["Balance unknown"]);
+    await tab.close();
   });
 
   await context.test("a payment that signing would refuse is refused before the password", async () => {
@@ -194,14 +225,13 @@ await test("the wallet in a browser", { timeout: 600_000 }, async (context) => {
     await confirmReview(page);
     await waitForPayment(page, "1.5 USD", "Delivered");
     const { payment } = await client.getStatus({ ledgerId: "kestrel", id: await page.locator("#payments code").last().innerText() });
-    assert.deepEqual(payment, { ...payment, receiver, amount: 1_500_000n, fee: sdk.parseAmount(feeText, { name: "uusd", symbol: "USD", decimals: 6 }), memo: MEMO });
+    assert.deepEqual(payment, { ...payment, receiver, amount: 1_500_000n, fee: sdk.parseAmount(feeText, USD), memo: MEMO });
     assert.deepEqual([await page.locator("#payments bdi").textContent(), await page.locator("main img").count()], [MEMO, 0]);
   });
 
   await context.test("a tab that closes before its submission pays once on return, without the password", async () => {
     const receiver = createReceiver("kestrel");
     await page.close();
-    const blockSubmissions = (tab: Page) => Promise.all([tab.routeWebSocket(/./, (socket) => socket.close()), tab.route(/SubmitTransactions|WatchTransaction/, (route) => route.abort())]);
     page = await openTab(blockSubmissions);
     await submitDraft(page, receiver, "2");
     await confirmReview(page);
@@ -216,9 +246,7 @@ await test("the wallet in a browser", { timeout: 600_000 }, async (context) => {
   });
 
   await context.test("a transfer that is delivered while the tab is closed shows its outcome on return", async (subtest) => {
-    const relayerPid = processes.find(({ name }) => name.startsWith("relayer"))?.pid ?? assert.fail("the devnet has no relayer");
-    process.kill(relayerPid, "SIGSTOP");
-    subtest.after(() => process.kill(relayerPid, "SIGCONT"));
+    const resumeRelayer = pauseProcess(subtest, "relayer");
     const receiver = createReceiver("osprey");
     await submitDraft(page, receiver, "3");
     await confirmReview(page);
@@ -229,7 +257,7 @@ await test("the wallet in a browser", { timeout: 600_000 }, async (context) => {
     await checkLayout(page, "wallet");
     const id = await page.locator("#payments li").first().locator("code").last().innerText();
     await page.close();
-    process.kill(relayerPid, "SIGCONT");
+    resumeRelayer();
     await client.wait({ ledgerId: "kestrel", id });
     page = await openTab();
     await waitForPayment(page, "3 USD", "Delivered");
@@ -253,6 +281,36 @@ await test("the wallet in a browser", { timeout: 600_000 }, async (context) => {
     await page.getByText("You already sent 4 USD to this address").waitFor();
     await page.keyboard.press("Escape");
     assert.deepEqual(await listAmounts(receiver), [4_000_000n]);
+  });
+
+  await context.test("all is the balance less a pending payment, whether or not the balance shows it yet", async () => {
+    const [balance] = await listAmounts(address);
+    await page.close();
+    page = await openTab(blockSubmissions);
+    await submitDraft(page, createReceiver("kestrel"), "6");
+    await confirmReview(page);
+    await waitForPayment(page, "6 USD", "Sending");
+    const { fee, encoded } = (await readRecords(page)).findLast(({ state }) => state === "pending") ?? {};
+    for (const isExecuted of [false, true]) {
+      if (isExecuted) await client.submitAndWait({ encoded: Uint8Array.from(String(encoded).split(","), Number) });
+      await submitDraft(page, createReceiver("kestrel"), "all");
+      await page.getByRole("dialog").waitFor();
+      const total = await page.locator("dt:text-is('Total') + dd").innerText();
+      assert.equal(total, `${sdk.formatAmount(balance - 6_000_000n - BigInt(String(fee)), USD)} from Kestrel`);
+      await page.keyboard.press("Escape");
+    }
+    await page.close();
+    page = await openTab();
+    await waitForPayment(page, "6 USD", "Delivered");
+  });
+
+  await context.test("the review names a stalled ledger until it recovers", async (subtest) => {
+    const resumeValidator = pauseProcess(subtest, "osprey/validator");
+    await submitDraft(page, createReceiver("osprey"), "1");
+    await page.getByRole("dialog").getByText("Unknown, because Osprey is stalled").waitFor();
+    resumeValidator();
+    await page.getByRole("dialog").getByText(/^In about/).waitFor();
+    await page.keyboard.press("Escape");
   });
 
   await context.test("sending all leaves nothing, also at the width of a phone", async () => {
@@ -282,6 +340,30 @@ await test("the wallet in a browser", { timeout: 600_000 }, async (context) => {
     await client.cancelPayment(signer, { ledgerId: "kestrel", id: String(id), feeDenom: "uusd" });
     await waitForPayment(page, "5 USD", "Not sent");
     assert.deepEqual(await listAmounts(request.receiver), [request.amount]);
+    // Only a reference leads from the transaction to the cancel that has used its payment ID.
+    const reference = await page.locator("#payments li").first().getByText(/^Reference/).locator("code").innerText();
+    await assert.rejects(runCommand(`status ${reference} --json`), { stdout: /"state": ?"cancelled"/ });
+    await checkLayout(page, "reference");
+  });
+
+  await context.test("a transfer over the inflow quota is refused, and a declined one shows the time of its refund", async (subtest) => {
+    await runCommand("governance propose flow-limit --ledger osprey --denom kestrel/uusd --max-inflow 5000000 --output limit.toml");
+    await runCommand("governance approve limit.toml --key devnet/osprey/validator/0/validator.key --output limit.approval");
+    await runCommand("governance submit limit.toml limit.approval");
+    const request = { ledgerId: "kestrel", denom: "uusd", amount: 20_000_000n };
+    await client.pay(alice, { ...request, id: "4", receiver: address });
+    // The quota cannot show a transfer that no relayer has delivered.
+    const resumeRelayer = pauseProcess(subtest, "relayer");
+    for (const amount of ["4.5", "3.5"]) {
+      await submitDraft(page, createReceiver("osprey"), amount);
+      await confirmReview(page);
+      await waitForPayment(page, `${amount} USD`, "In transit");
+    }
+    resumeRelayer();
+    await page.locator("#payments").getByText("Declined", { exact: true }).waitFor();
+    await page.getByText(/declined it \(over limit\)\. The amount and a third of the fee will be refunded at about .*\d:\d\d/).waitFor();
+    await submitDraft(page, createReceiver("osprey"), "3");
+    await page.getByRole("alert").getByText(/3 USD and a third of the fee exceed its remaining inflow quota of [01]\.499998 USD/).waitFor();
   });
 
   await context.test("the policy refuses HTML from strings, and the page has violated none of it", async () => {
