@@ -1,13 +1,13 @@
 # The custody service on two writable databases
 
 **Problem.** If a PostgreSQL standby is promoted while its primary still accepts writes, replicas can work on both. The side that was promoted cannot tell a silent replica from a dead one, so it waits
-until earlier transactions have expired and then accepts withdrawals, as the other side still does. `TestKnownBugTwoPrimariesPayTwice` shows both results on real servers: 200 are paid under
+until earlier transactions have expired and then accepts withdrawals, as the other side still does. An expected failure showed both results on real servers: 200 are paid under
 a daily limit of 100, and one ID is paid from both ledgers.
 
 Each side still looks every new ID up on both ledgers, and reads the day's payments from the blocks every 5 s. The damage is therefore limited to withdrawals that one side accepts before it has
 seen the other's in a block. The same ID on the same ledger never pays twice.
 
-**Result.** It is not fixed. None of these designs was built.
+**Release 0.4.0** built none of these designs.
 
 | Design in which the ledger decides | Why not |
 |---|---|
@@ -21,5 +21,15 @@ With the lease, every start of a lone replica pays a fee that no withdrawal expl
 Each submission needs a lookup on both ledgers. Replicas of one database must agree on who takes a term, or they displace each other forever, and a replica that regains the lease must look up and check all
 its withdrawals again. That is a second protocol beside the sessions of `replica.go`, in which an independent tester (a model) found two faults. It needs such tests too.
 
-**What prevents it today.** With `synchronous_standby_names` set, a primary commits nothing once its only standby is promoted, and a replica submits only after a commit. In one run of that setup, the
+**What prevented it in 0.4.0.** With `synchronous_standby_names` set, a primary commits nothing once its only standby is promoted, and a replica submits only after a commit. In one run of that setup, the
 replica on the old primary answered 503, and only the other one paid. With one paying ledger and no `per_day`, the ledger decides everything anyway.
+
+## The fix
+
+Two of the rejected designs are now built, at the costs above, because each closes one half.
+
+- **The daily limit** has the lease of terms (`withdrawals/lease.go`). Only a ledger with a `per_day` limit needs it. No ledger checks a term, so a new holder outwaits the transactions of the previous one.
+- **One ID on both ledgers** is closed by the claim on the key's home ledger, which [`payout` makes too](one-text-one-payment.md). A lease would not have covered `payout`, or a wallet without a limit.
+
+The tests are the cases of `TestService` on two primaries: the limit holds, an ID pays once, and a cancellation is true. While a key has no home ledger, two databases can each claim one ID on the
+other's ledger. Neither pays it then, and both report it as `cancelled`.

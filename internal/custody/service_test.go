@@ -77,6 +77,11 @@ func TestService(t *testing.T) {
 	runOnWallet("payments of other programs are recognized", testRecognizesOtherPrograms)
 	runOnWallet("limits hold across replicas", testSharesLimits)
 	runOnWallet("the limit holds on two primaries", testKeepsLimitOnTwoPrimaries)
+	runOnWallet("an ID pays once on two primaries", testPaysOnceOnTwoPrimaries)
+	runOnWallet("a cancellation is true on two primaries", testCancelsTruthfullyOnTwoPrimaries)
+	runOnWallet("payments during a signer's outage are recognized", testFindsPaymentsMadeDuringSignerOutage)
+	runOnWallet("the exact spelling of an ID cannot pay again", testClosesExactSpelling)
+	runOnWallet("another program's refund is final once every spelling is used", testClosesRefundOfOtherProgram)
 	runOnWallet("a lower validity does not shorten the wait", testWaitsForEarlierValidity)
 	runOnWallet("another program's payment holds up a waiting withdrawal", testHoldsWithdrawalAfterOtherPayments)
 	runOnWallet("a sweep to an earlier cold address stays a sweep", testIgnoresEarlierColdSweep)
@@ -258,6 +263,9 @@ func testRefusesBadRequests(t *testing.T, w *testWallet) {
 			assert.Equal(t, code, r.awaitOutcome(http.MethodPut, "1", body), "%.200s", body)
 		}
 	}
+	toSelf := edit(w.formatReceiver("kestrel"), protocol.FormatAddress("kestrel", w.key.Address()))
+	_, response := r.sendRequest(http.MethodPut, "/v1/withdrawals/1", toSelf)
+	assert.Contains(t, fmt.Sprint(response), "is the hot wallet that pays")
 	for _, id := range []string{"%00", "%FF", "%F3%A0%80%80", strings.Repeat("i", 257), "1?force=true&"} {
 		assert.Equal(t, "invalid_request", r.awaitOutcome(http.MethodPut, id, valid), id)
 		assert.Equal(t, "invalid_request", r.awaitOutcome(http.MethodDelete, id, ""), id)
@@ -333,8 +341,8 @@ func testMatchesDescription(t *testing.T, w *testWallet) {
 	require.NoError(t, err)
 
 	statement := r.getObject(fmt.Sprintf("/v1/accounts/%s/statement?first_height=%v&last_height=%[2]v", hotAddress, withdrawal["saved_height"]))
-	require.Equal(t, jsonObject{"uusd": "100000"}, statement["opening"])
-	require.Equal(t, jsonObject{"uusd": "99987"}, statement["closing"])
+	require.Equal(t, jsonObject{"uusd": "99994"}, statement["opening"], "the wallet has paid for its home ledger")
+	require.Equal(t, jsonObject{"uusd": "99981"}, statement["closing"])
 	row := statement["rows"].([]any)[0].(jsonObject)
 	require.Equal(t, []any{"withdrawal", "-7", "", "6"}, []any{row["kind"], row["change"], row["memo"], withdrawal["fee"]})
 	today := r.getObject("/v1/accounts/" + hotAddress + "/statement?date=" + time.Now().UTC().Format(time.DateOnly))

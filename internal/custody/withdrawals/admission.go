@@ -8,12 +8,14 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/custody/database"
 	"github.com/proofrelay/proofrelay/internal/custody/httpapi"
 	"github.com/proofrelay/proofrelay/internal/poll"
+	"github.com/proofrelay/proofrelay/internal/sdk/paytext"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -47,6 +49,8 @@ type candidate struct {
 	row     *Withdrawal
 	use     *use
 	refusal error
+	// isOpen means that nothing has used the ID.
+	isOpen bool
 }
 
 // admitRequest waits for a ready session before it joins a batch, so that its wait does not depend on other requests.
@@ -84,31 +88,31 @@ func (s *Service) admitRequests(ctx context.Context, calls []*call[request, *Wit
 
 func (s *Service) buildCandidates(ctx context.Context, calls []*call[request, *Withdrawal]) []*candidate {
 	rows := make([]*Withdrawal, len(calls))
+	getCancelLedgerID := sync.OnceValue(func() string { return s.selectCancelLedger(ctx) })
 	for index, c := range calls {
-		rows[index] = &Withdrawal{
-			ID: c.input.id, Content: c.input.content, Progress: Progress{State: StatePending}, IsCancelRequested: c.input.content.isEmpty(),
-			acceptTime: time.Now(),
+		row := &Withdrawal{ID: c.input.id, Content: c.input.content, Progress: Progress{State: StatePending}, acceptTime: time.Now()}
+		if rows[index] = row; row.isEmpty() {
+			row.Ledger, row.IsCancelRequested = getCancelLedgerID(), true
 		}
 	}
 	candidates := make([]*candidate, len(calls))
-	cancelLedgerID := ""
-	for index, finding := range s.finder.findUses(ctx, rows) {
-		row := rows[index]
-		c := &candidate{call: calls[index], key: BuildKey(row.ID), row: row}
-		candidates[index] = c
-		switch c.use, c.refusal = finding.selectUse(row); {
-		case c.refusal != nil:
-		case c.use == nil && row.isEmpty():
-			if cancelLedgerID == "" {
-				cancelLedgerID = s.selectCancelLedger(ctx)
-			}
-			row.Ledger = cancelLedgerID
-		case c.use == nil:
+	for index, result := range s.finder.findUnstored(ctx, rows) {
+		row, u := rows[index], result.use
+		c := &candidate{call: calls[index], key: BuildKey(row.ID), row: row, isOpen: result.state == paytext.StateOpen}
+		switch candidates[index] = c; {
+		case result.state == paytext.StateReserved && row.isEmpty() && result.otherLedgerID != "":
+			row.Ledger = result.otherLedgerID
+		case result.err != nil:
+			c.refusal = result.err
+		case u == nil && row.isEmpty():
+		case u == nil:
 			c.refusal = s.checkNewContent(ctx, row.Content)
-		case row.isEmpty() || c.use.isEmpty() || c.use.isPaymentOf(row):
-			row.Content, row.Progress, row.IsCancelRequested = c.use.Content, c.use.Progress, false
-		default:
-			c.refusal = newConflictError(row.ID, c.use.Content)
+		case !row.isEmpty() && !u.isEmpty() && !u.isPaymentOf(row):
+			c.refusal = newConflictError(row.ID, u.Content)
+		case result.isDecided():
+			c.use, row.Content, row.Progress, row.IsCancelRequested = u, u.Content, u.Progress, false
+		default: // The ID is cancelled or refunded, which is final once its other slots are used too.
+			row.Content, row.IsCancelRequested = Content{Ledger: u.Ledger}, true
 		}
 	}
 	return candidates
@@ -125,6 +129,8 @@ func (s *Service) checkNewContent(ctx context.Context, content Content) error {
 		return refusef("unknown_denom", "%v", err)
 	case err != nil:
 		return newUnavailableError(err)
+	case content.Receiver == protocol.FormatAddress(content.Ledger, s.hotAddress):
+		return refusef("receiver_not_allowed", "receiver %s is the hot wallet that pays, so the withdrawal would move nothing and be no deposit", content.Receiver)
 	case s.tracker.countOpen() >= maxOpenCount:
 		return newUnavailableError(fmt.Errorf("this replica has %d unfinished withdrawals", maxOpenCount))
 	}
@@ -186,8 +192,12 @@ func (s *Service) tryCandidates(ctx context.Context, current *session, candidate
 		batch.QueryList(nil, insertRows, listValues(rows))
 	}, func() {
 		for _, c := range inserted {
-			if added := s.tracker.addItem(c.row); added != nil {
-				s.payers[c.row.Ledger].startItem(added, c.use)
+			switch added, p := s.tracker.addItem(c.row), s.payers[c.row.Ledger]; {
+			case added == nil:
+			case c.use != nil || c.isOpen:
+				p.startItem(added, c.use)
+			default:
+				p.adoptItem(added)
 			}
 		}
 	})

@@ -315,9 +315,8 @@ func (p *payer) checkDailyLimit(t *task) error {
 	return nil
 }
 
-// checkSignedPayments fails unless the daily limits permit the submission of all transactions, which are those of tasks. It sets the
-// limitFailure of each task that must wait.
-func (p *payer) checkSignedPayments(ctx context.Context, tasks []*task, transactions []protocol.SignedTransaction) (failure error) {
+// checkSignedPayments sets the limitFailure of each of tasks whose transaction must not be submitted. With an error none may be.
+func (p *payer) checkSignedPayments(ctx context.Context, tasks []*task, transactions []protocol.SignedTransaction) (err error) {
 	var validUntilHeight uint64
 	for index, t := range tasks {
 		if !t.isCancel && p.policy.getDailyLimit(t.accepted.Content) != nil {
@@ -333,18 +332,17 @@ func (p *payer) checkSignedPayments(ctx context.Context, tasks []*task, transact
 	}
 	latest := p.lease.latest.Load()
 	if latest == nil || !latest.covers(validUntilHeight) {
-		if latest, failure = p.refreshTerm(ctx); failure != nil {
-			return failure
+		if latest, err = p.refreshTerm(ctx); err != nil {
+			return err
 		}
 	}
 	for _, t := range tasks {
 		t.limitFailure = p.checkDailyLimit(t)
-		failure = cmp.Or(failure, t.limitFailure)
 	}
-	if failure == nil && (!latest.covers(validUntilHeight) || latest.number != p.lease.latest.Load().number) {
+	if !latest.covers(validUntilHeight) || latest.number != p.lease.latest.Load().number {
 		return fmt.Errorf("term %d is known only up to height %d, and a payment is valid until height %d", latest.number, latest.unusedHeight, validUntilHeight)
 	}
-	return failure
+	return nil
 }
 
 var errDailyLimit = errors.New("daily_limit_exceeded: today's payments and older withdrawals leave too little of the limit per day")

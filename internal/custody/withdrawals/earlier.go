@@ -1,7 +1,6 @@
 package withdrawals
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -114,8 +113,8 @@ func (e *earlierSearch) findPayments(ctx context.Context, withdrawals []*Withdra
 	return findings, err
 }
 
-// addUses adds the payment of each of withdrawals, or the reason that it is undetermined, to its entry of findings.
-func (e *earlierSearch) addUses(ctx context.Context, withdrawals []*Withdrawal, findings []finding) {
+// findEach returns one finding for each of withdrawals, also after a failure.
+func (e *earlierSearch) findEach(ctx context.Context, withdrawals []*Withdrawal) []migrate.Finding {
 	// A search attributes each payment to one withdrawal, so it gets each ID once.
 	positions := make(map[string]int)
 	var distinct []*Withdrawal
@@ -124,28 +123,12 @@ func (e *earlierSearch) addUses(ctx context.Context, withdrawals []*Withdrawal, 
 			positions[w.ID], distinct = len(distinct), append(distinct, w)
 		}
 	}
-	ledger := e.ledger
 	results, err := e.findPayments(ctx, distinct)
+	findings := make([]migrate.Finding, len(withdrawals))
 	for index, w := range withdrawals {
-		result := migrate.Finding{Err: err}
-		if err == nil {
-			result = results[positions[w.ID]]
+		if findings[index].Err = err; err == nil {
+			findings[index] = results[positions[w.ID]]
 		}
-		if result.Err != nil {
-			findings[index].err = cmp.Or(findings[index].err, convertLookupError(ledger, result.Err))
-		}
-		record := migrate.SelectRecord(result.Records, func(other migrate.Withdrawal) bool {
-			return Content{Ledger: w.Ledger, Receiver: other.Receiver, Denom: other.Denom, Amount: other.Amount, Memo: other.Memo}.satisfies(w.ID, w.Content)
-		})
-		// A refund is final only if no replacement can have been missed.
-		if record == nil || (record.State == migrate.StateRefunded && result.Err != nil) {
-			continue
-		}
-		findings[index].uses = append(findings[index].uses, &use{
-			Content: Content{
-				Ledger: ledger.ID(), Receiver: migrate.NormalizeAddress(record.Receiver), Denom: record.Denom, Amount: record.Amount, Memo: record.Memo,
-			},
-			Progress: Progress{State: State(record.State), TransactionID: record.TransactionID},
-		})
 	}
+	return findings
 }

@@ -116,9 +116,12 @@ func (p *payer) listFeeDenoms(balances client.Balances) []string {
 	return append(listed, others...)
 }
 
-// selectCancelLedger returns the ledger that cancels an ID without content. That is the paying ledger on which the hot wallet can pay the
-// most fees in one denom, so a stranger's dust does not select it.
+// selectCancelLedger returns the ledger that cancels an ID without content. That is the key's home ledger, on which it needs a fee
+// in any case. Without one, it is the paying ledger on which the hot wallet can pay the most fees, so a stranger's dust does not select it.
 func (s *Service) selectCancelLedger(ctx context.Context) string {
+	if homeID, _ := s.finder.resolvers[s.policy.ledgerIDs[0]].FindHome(ctx); homeID != "" {
+		return homeID
+	}
 	selectedID, highestCount := s.policy.ledgerIDs[0], new(big.Int)
 	for _, ledgerID := range s.policy.ledgerIDs {
 		ledger := s.payers[ledgerID].ledger

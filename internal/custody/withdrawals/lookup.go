@@ -1,19 +1,22 @@
 package withdrawals
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"sync"
 
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/custody/httpapi"
 	"github.com/proofrelay/proofrelay/internal/migrate"
+	"github.com/proofrelay/proofrelay/internal/sdk/chain"
+	"github.com/proofrelay/proofrelay/internal/sdk/payloop"
+	"github.com/proofrelay/proofrelay/internal/sdk/paytext"
 	"github.com/proofrelay/proofrelay/protocol"
 )
+
+// paytext.Decide says what the ledgers show about an ID. This file only gathers its evidence, and converts its verdict to a row.
 
 // use is a proven transaction that has a withdrawal's ID.
 type use struct {
@@ -47,101 +50,148 @@ func (u *use) isPaymentOf(w *Withdrawal) bool {
 	return !u.isEmpty() && u.satisfies(w.ID, w.Content) && (u.status == nil || u.status.ChannelID == 0)
 }
 
-// finding is what the ledgers show about one withdrawal ID.
+// finding is the verdict about one withdrawal's ID, for one paying ledger.
 type finding struct {
-	// uses has several entries only if another program has used the ID too.
-	uses []*use
-	// err means that there may be further uses.
+	state paytext.State
+	// use is the payment, the refund or the cancellation. It is set in paytext.StateClosing too, which is not final.
+	use *use
+	// otherLedgerID names the other ledger if that has the cancellation of paytext.StateClosing, or the open slot of paytext.StateReserved.
+	otherLedgerID string
+	// err is set in paytext.StateUnknown and paytext.StateReserved, and has the status of a response.
 	err error
 }
 
-// selectUse returns the payment of content, or else any payment, or else a cancellation. It returns nil without an error only
-// if no transaction has used the ID.
-func (f *finding) selectUse(w *Withdrawal) (*use, error) {
-	if index := slices.IndexFunc(f.uses, func(u *use) bool { return u.isPaymentOf(w) }); index >= 0 {
-		return f.uses[index], nil
-	}
-	if index := slices.IndexFunc(f.uses, func(u *use) bool { return !u.isEmpty() }); index >= 0 && (f.err == nil || w.isEmpty()) {
-		return f.uses[index], nil
-	}
-	if f.err != nil || len(f.uses) == 0 {
-		return nil, f.err
-	}
-	return f.uses[0], nil
-}
+// isDecided reports whether use is true of the whole ID.
+func (f *finding) isDecided() bool { return f.use != nil && f.state != paytext.StateClosing }
 
 // finder looks withdrawals up on both ledgers.
 type finder struct {
-	ledgers [2]*client.Ledger
-	sender  protocol.Address
-	// earlier has nil entries if no earlier release has paid from the hot wallet.
-	earlier [2]*earlierSearch
+	ledgers   map[string]*client.Ledger
+	resolvers map[string]*payloop.Resolver
+	// earlier is empty if no earlier release has paid from the hot wallet.
+	earlier []*earlierSearch
 }
 
-func newFinder(options Options, publicKey protocol.PublicKey) (f *finder, err error) {
-	f = &finder{ledgers: options.Client.Ledgers(), sender: publicKey.Address()}
-	for index, ledger := range f.ledgers {
-		if f.earlier[index], err = newEarlierSearch(options, ledger, publicKey); err != nil {
+func newFinder(options Options, publicKey protocol.PublicKey) (*finder, error) {
+	f := &finder{ledgers: make(map[string]*client.Ledger), resolvers: make(map[string]*payloop.Resolver)}
+	for _, ledger := range options.Client.Ledgers() {
+		f.ledgers[ledger.ID()] = ledger
+		f.resolvers[ledger.ID()] = &payloop.Resolver{
+			Ledger: chain.Unwrap(ledger), Sender: publicKey.Address(), NormalizeID: BuildKey, Scope: paytext.ScopeExclusive,
+		}
+		search, err := newEarlierSearch(options, ledger, publicKey)
+		if err != nil {
 			return nil, err
+		} else if search != nil {
+			f.earlier = append(f.earlier, search)
 		}
 	}
 	return f, nil
 }
 
 // findUses returns one finding for each of withdrawals, of which it needs the ID and, if it is known, the content.
-func (f *finder) findUses(ctx context.Context, withdrawals []*Withdrawal) []finding {
-	var byLedger [2][]finding
-	var group sync.WaitGroup
-	for index, ledger := range f.ledgers {
-		group.Go(func() {
-			byLedger[index] = f.findPaymentIDs(ctx, ledger, withdrawals)
-			if f.earlier[index] != nil {
-				f.earlier[index].addUses(ctx, withdrawals, byLedger[index])
-			}
-		})
+func (f *finder) findUses(ctx context.Context, ledgerID string, withdrawals []*Withdrawal) []finding {
+	if len(withdrawals) == 0 {
+		return nil
 	}
-	group.Wait()
-	findings := byLedger[0]
-	for index, other := range byLedger[1] {
-		findings[index] = finding{append(findings[index].uses, other.uses...), cmp.Or(findings[index].err, other.err)}
-	}
-	return findings
-}
-
-// findPaymentIDs looks up the key of each withdrawal. The SDK and `proofrelay transfer --id` derive a payment ID from the exact
-// spelling, so it looks that up too.
-func (f *finder) findPaymentIDs(ctx context.Context, ledger *client.Ledger, withdrawals []*Withdrawal) []finding {
-	var ids []protocol.PaymentID
-	var owners []int
+	ids := make([]string, len(withdrawals))
 	for index, w := range withdrawals {
-		for _, text := range slices.Compact([]string{BuildKey(w.ID), w.ID}) {
-			ids, owners = append(ids, protocol.DerivePaymentID(text)), append(owners, index)
-		}
+		ids[index] = w.ID
 	}
-	statuses, err := ledger.FindPayments(ctx, f.sender, ids)
+	earlier := make([][]migrate.Finding, len(f.earlier))
+	var group sync.WaitGroup
+	for index, search := range f.earlier {
+		group.Go(func() { earlier[index] = search.findEach(ctx, withdrawals) })
+	}
+	evidence := f.resolvers[ledgerID].FindEvidence(ctx, ids)
+	group.Wait()
 	findings := make([]finding, len(withdrawals))
-	for index, status := range statuses {
-		failure := err
-		if status == nil && errors.Is(err, client.ErrUsedInGenesis) {
-			// The error of a list is that of its first undetermined ID, and this one is final.
-			single, singleErr := ledger.FindPayments(ctx, f.sender, ids[index:index+1])
-			status, failure = single[0], singleErr
+	for index, w := range withdrawals {
+		e := &evidence[index]
+		var records []migrate.Record
+		for searchIndex, search := range f.earlier {
+			result := &earlier[searchIndex][index]
+			e.Earlier, records = append(e.Earlier, result.ListUses(search.ledger.ID())...), append(records, result.Records...)
 		}
-		switch finding := &findings[owners[index]]; {
-		case status == nil:
-			finding.err = convertLookupError(ledger, failure)
-		case status.Included.Height != 0:
-			finding.uses = append(finding.uses, newUse(ledger, status))
-		}
+		verdict := paytext.Decide(e, func(candidate *paytext.Use) bool {
+			return w.isEmpty() || f.convertUse(candidate, records).isPaymentOf(w)
+		})
+		findings[index] = f.convertVerdict(ledgerID, verdict, records)
 	}
 	return findings
 }
 
-func convertLookupError(ledger *client.Ledger, err error) error {
-	if errors.Is(err, client.ErrUsedInGenesis) || errors.Is(err, migrate.ErrUnattributedPayment) {
-		return httpapi.Errorf(http.StatusConflict, httpapi.CodeConflict, "ledger %s: %v", ledger.ID(), err)
+// convertUse takes a transaction that is no claim. records has it if it has no payment ID.
+func (f *finder) convertUse(source *paytext.Use, records []migrate.Record) *use {
+	if source.Status != nil {
+		return newUse(f.ledgers[source.LedgerID], source.Status)
 	}
-	return newUnavailableError(fmt.Errorf("look up the ID on ledger %s: %w", ledger.ID(), err))
+	u := &use{Content: Content{Ledger: source.LedgerID}, Progress: Progress{TransactionID: source.TransactionID}}
+	for _, record := range records {
+		if record.TransactionID == source.TransactionID {
+			u.Receiver, u.Denom, u.Amount, u.Memo = migrate.NormalizeAddress(record.Receiver), record.Denom, record.Amount, record.Memo
+			u.State = State(record.State)
+		}
+	}
+	return u
+}
+
+func (f *finder) convertVerdict(ledgerID string, verdict paytext.Verdict, records []migrate.Record) finding {
+	result := finding{state: verdict.State}
+	switch verdict.State {
+	case paytext.StateOpen:
+	case paytext.StateUnknown:
+		result.err = convertLookupError(verdict.Err)
+	case paytext.StateReserved:
+		result.err = convertLookupError(verdict.Err)
+		result.otherLedgerID = verdict.Use.Target.LedgerID
+	default:
+		result.use = f.convertUse(verdict.Use, records)
+		if verdict.State == paytext.StateClosing {
+			result.otherLedgerID = verdict.Use.LedgerID
+		}
+	}
+	if result.otherLedgerID == ledgerID || f.ledgers[result.otherLedgerID] == nil {
+		result.otherLedgerID = ""
+	}
+	return result
+}
+
+// findUnstored is findUses for withdrawals that have no row, each of which names its paying ledger. No transaction of this service
+// pays them, so a cancellation that is final for the other ledger is final for them too.
+func (f *finder) findUnstored(ctx context.Context, withdrawals []*Withdrawal) []finding {
+	findings := make([]finding, len(withdrawals))
+	findGrouped := func(getLedgerID func(index int) string, applyResult func(index int, result finding)) {
+		indexes, groups := make(map[string][]int), make(map[string][]*Withdrawal)
+		for index, w := range withdrawals {
+			if ledgerID := getLedgerID(index); ledgerID != "" {
+				indexes[ledgerID], groups[ledgerID] = append(indexes[ledgerID], index), append(groups[ledgerID], w)
+			}
+		}
+		var lookups sync.WaitGroup
+		for ledgerID, group := range groups {
+			lookups.Go(func() {
+				for position, result := range f.findUses(ctx, ledgerID, group) {
+					applyResult(indexes[ledgerID][position], result)
+				}
+			})
+		}
+		lookups.Wait()
+	}
+	findGrouped(func(index int) string { return withdrawals[index].Ledger }, func(index int, result finding) { findings[index] = result })
+	findGrouped(func(index int) string { return findings[index].otherLedgerID }, func(index int, result finding) {
+		if result.isDecided() {
+			findings[index] = result
+		}
+	})
+	return findings
+}
+
+func convertLookupError(err error) error {
+	if errors.Is(err, client.ErrUsedInGenesis) || errors.Is(err, migrate.ErrUnattributedPayment) || errors.Is(err, client.ErrPaymentConflict) {
+		return httpapi.Errorf(http.StatusConflict, httpapi.CodeConflict, "%v", err)
+	}
+	return newUnavailableError(fmt.Errorf("look up the ID: %w", err))
 }
 
 func newUnavailableError(cause error) error {
@@ -152,18 +202,17 @@ func newUnavailableError(cause error) error {
 func (s *Service) lookUpUnknownIDs(ctx context.Context, calls []*call[string, *Withdrawal]) {
 	withdrawals := make([]*Withdrawal, len(calls))
 	for index, c := range calls {
-		withdrawals[index] = &Withdrawal{ID: c.input}
+		withdrawals[index] = &Withdrawal{ID: c.input, Content: Content{Ledger: s.policy.ledgerIDs[0]}}
 	}
-	for index, finding := range s.finder.findUses(ctx, withdrawals) {
-		c := calls[index]
-		switch u, err := finding.selectUse(withdrawals[index]); {
-		case err != nil:
-			c.err = err
-		case u == nil:
-			c.err = httpapi.Errorf(http.StatusNotFound, httpapi.CodeNotFound, "neither the database nor a finalized block has withdrawal %s, "+
-				"but it may still be paid; repeat its PUT, or DELETE it to rule out a payment", protocol.QuoteText(c.input))
+	for index, result := range s.finder.findUnstored(ctx, withdrawals) {
+		switch c := calls[index]; {
+		case result.isDecided():
+			c.output = &Withdrawal{ID: c.input, Content: result.use.Content, Progress: result.use.Progress}
+		case result.state == paytext.StateUnknown:
+			c.err = result.err
 		default:
-			c.output = &Withdrawal{ID: c.input, Content: u.Content, Progress: u.Progress}
+			c.err = httpapi.Errorf(http.StatusNotFound, httpapi.CodeNotFound, "neither the database nor a finalized block has the outcome of withdrawal %s, "+
+				"which may still be paid; repeat its PUT, or DELETE it to rule out a payment", protocol.QuoteText(c.input))
 		}
 	}
 }

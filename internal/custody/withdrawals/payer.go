@@ -11,6 +11,8 @@ import (
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/internal/poll"
+	"github.com/proofrelay/proofrelay/internal/sdk/payloop"
+	"github.com/proofrelay/proofrelay/internal/sdk/paytext"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -48,8 +50,9 @@ type task struct {
 	payment client.TrackedPayment
 	// denom is that of the latest payment, which for a cancellation is the denom of its fee.
 	denom string
-	// status is that of the transfer that used the ID.
-	status *client.Status
+	// isFollower is set in the task that follows the transfer which used the ID. status is that of the transfer, if it has a payment ID.
+	isFollower bool
+	status     *client.Status
 }
 
 type payer struct {
@@ -72,6 +75,7 @@ func (p *payer) startItem(i *item, u *use) {
 	if t := (&task{item: i, isCancel: i.isCancelRequested.Load()}); u != nil {
 		p.applyUse(t, u)
 	} else {
+		i.hasNoEarlierPayment.Store(true)
 		p.releaseTask(t)
 	}
 }
@@ -81,19 +85,27 @@ func (p *payer) adoptItem(i *item) {
 	p.held.pushTasks(&task{item: i, isCancel: isCancel, mayBePooled: !isCancel})
 }
 
-// cancelItem replaces the payment's task by that of a cancellation, once.
+// cancelItem replaces the payment's task by that of a cancellation, once. That races the payment, so it waits for no lookup.
 func (p *payer) cancelItem(i *item) {
-	if !i.isCancelRequested.Swap(true) {
-		p.held.pushTasks(&task{item: i, isCancel: true})
+	switch t := (&task{item: i, isCancel: true}); {
+	case i.isCancelRequested.Swap(true):
+	case i.hasNoEarlierPayment.Load():
+		p.releaseTask(t)
+	default:
+		p.held.pushTasks(t)
 	}
 }
 
 // isObsolete reports whether another task, or another replica, is now responsible for the ID of t.
 func (p *payer) isObsolete(t *task) bool {
-	return !p.tracker.isPending(t.item) || (t.isCancelRequested.Load() && !t.isCancel)
+	state := p.tracker.getState(t.item)
+	if t.isRemoved.Load() || state.isFinal() {
+		return true
+	}
+	return !t.isFollower && (state == StateSaved || (t.isCancelRequested.Load() && !t.isCancel))
 }
 
-// applyUse records the transaction that used the ID of t, and follows it if it is a transfer without an outcome.
+// applyUse records the transaction that decides the ID of t, and follows it if it is a transfer without an outcome.
 func (p *payer) applyUse(t *task, u *use) {
 	progress := u.Progress
 	if accepted := &t.accepted; !u.isEmpty() && !accepted.isEmpty() && !u.isPaymentOf(accepted) {
@@ -101,12 +113,12 @@ func (p *payer) applyUse(t *task, u *use) {
 		p.Logger.Error("another payment has used the ID of a withdrawal", "id", t.accepted.ID, "payment", u.describePayment())
 	}
 	previous := p.tracker.setProgress(t.item, u.Content, progress)
-	switch {
-	case progress.State != StateSaved:
+	switch t.isFollower = t.isFollower || previous == StatePending; {
+	case progress.State != StateSaved || !t.isFollower:
 	case u.status == nil:
 		t.dueTime = time.Now().Add(maxHoldDelay) // Only a lookup follows the transfer of an earlier release.
 		p.held.pushTasks(t)
-	case previous == StatePending:
+	default:
 		t.status = u.status
 		p.payers[u.Ledger].saved.pushTasks(t)
 	}
@@ -173,29 +185,27 @@ func (p *payer) checkTasks(ctx context.Context, tasks []*task, tipHeight uint64)
 	for index, t := range tasks {
 		rows[index] = &t.accepted
 	}
-	cancelLedgerID := ""
-	for index, finding := range p.finder.findUses(ctx, rows) {
+	getCancelLedgerID := sync.OnceValue(func() string { return p.selectCancelLedger(ctx) })
+	for index, result := range p.finder.findUses(ctx, p.ledger.ID(), rows) {
 		t := tasks[index]
 		t.dueHeight, t.limitFailure = 0, nil
-		// Only a cancellation of the item's own payment ID on this ledger excludes a transaction that is already signed.
-		isOwnUse := func(u *use) bool {
-			return u.Ledger == p.ledger.ID() && u.status != nil && u.status.PaymentID == protocol.DerivePaymentID(t.key)
+		if result.state == paytext.StateOpen {
+			t.hasNoEarlierPayment.Store(true)
 		}
-		ownIndex := slices.IndexFunc(finding.uses, isOwnUse)
-		switch u, err := finding.selectUse(&t.accepted); {
-		case u != nil && !u.isEmpty():
-			p.applyUse(t, u)
-		case err != nil:
-			p.holdTask(t, err)
-		case ownIndex >= 0:
-			p.applyUse(t, finding.uses[ownIndex])
-		case u != nil && !t.isCancel:
+		switch {
+		case result.isDecided():
+			p.applyUse(t, result.use)
+		case result.state == paytext.StateReserved && t.isCancel && result.otherLedgerID != "":
+			p.payers[result.otherLedgerID].releaseTask(t)
+		case result.err != nil:
+			p.holdTask(t, result.err)
+		case result.state == paytext.StateClosing && (t.isCancel || t.isFollower):
+			t.isCancel = true
+			p.releaseTask(t)
+		case result.state == paytext.StateClosing && p.tracker.getState(t.item) == StatePending:
 			p.cancelItem(t.item)
 		case t.accepted.isEmpty():
-			if cancelLedgerID == "" {
-				cancelLedgerID = p.selectCancelLedger(ctx)
-			}
-			p.payers[cancelLedgerID].releaseTask(t)
+			p.payers[getCancelLedgerID()].releaseTask(t)
 		case t.mayBePooled:
 			// Endpoints throttle a sender that replaces many pooled transactions.
 			t.mayBePooled, t.dueHeight = false, tipHeight+1
@@ -266,11 +276,11 @@ func (p *payer) reportStalls(ctx context.Context, tasks []*task) (stop func()) {
 func (p *payer) newPayment(t *task) client.TrackedPayment {
 	config, w := p.Config, &t.accepted
 	if t.isCancel {
-		return p.ledger.TrackCancel(client.CancelRequest{ID: t.key, FeeDenom: t.denom, MaxFeeMultiple: config.MaxFeeMultiple})
+		return p.ledger.TrackCancel(client.CancelRequest{ID: w.ID, FeeDenom: t.denom, MaxFeeMultiple: config.MaxFeeMultiple})
 	}
 	return p.ledger.TrackPayment(client.TransferRequest{
 		PaymentRequest: client.PaymentRequest{
-			ID: t.key, Receiver: w.Receiver, Denom: w.Denom, Amount: w.Amount, Memo: w.Memo,
+			ID: w.ID, Receiver: w.Receiver, Denom: w.Denom, Amount: w.Amount, Memo: w.Memo,
 			Validity: config.Validity.Duration, MaxFeeMultiple: config.MaxFeeMultiple,
 		},
 		Timeout: config.Timeout.Duration,
@@ -284,12 +294,16 @@ func (p *payer) newLoop(tasks []*task) (*client.PaymentLoop, []client.TrackedPay
 		payments[index] = t.payment
 	}
 	loop := p.ledger.NewPaymentLoop(p.Signer)
-	loop.OnSigned = func(ctx context.Context, indexes []int, transactions []protocol.SignedTransaction) error {
+	loop.Resolver = p.finder.resolvers[p.ledger.ID()]
+	loop.OnPrepared = func(_ context.Context, indexes []int, _ []protocol.SignedTransaction) error {
 		err := p.confirmSession()
 		if err == nil && slices.ContainsFunc(indexes, func(index int) bool { return tasks[index].isRemoved.Load() }) {
 			err = fmt.Errorf("%w: this replica no longer has one of the withdrawals", client.ErrUnavailable)
 		}
-		if err != nil {
+		return err
+	}
+	loop.OnSigned = func(ctx context.Context, indexes []int, transactions []protocol.SignedTransaction) error {
+		if err := loop.OnPrepared(ctx, indexes, transactions); err != nil {
 			return err
 		}
 		signed := make([]*task, len(indexes))
@@ -299,7 +313,18 @@ func (p *payer) newLoop(tasks []*task) (*client.PaymentLoop, []client.TrackedPay
 		if err := p.checkSignedPayments(ctx, signed, transactions); err != nil {
 			return fmt.Errorf("%w: %w", client.ErrUnavailable, err)
 		}
-		return nil
+		refusals := make(payloop.Refusals)
+		for _, index := range indexes {
+			if t := tasks[index]; t.limitFailure != nil {
+				refusals[index] = t.limitFailure
+			} else if p.isObsolete(t) { // A slow signer gives a cancellation time to arrive.
+				refusals[index] = errors.New("the withdrawal is being cancelled")
+			}
+		}
+		if len(refusals) == 0 {
+			return nil
+		}
+		return refusals
 	}
 	return loop, payments
 }
@@ -333,10 +358,15 @@ func (p *payer) followInclusions(ctx context.Context) (err error) {
 				} else if err != nil { // No endpoint has accepted a transaction.
 					p.setWaitingReason(t, err)
 				}
-			} else if p.reservations.releaseCost(t); result.Status.Included.Height != 0 {
-				p.applyUse(t, newUse(p.ledger, result.Status))
-			} else {
+				continue
+			}
+			switch p.reservations.releaseCost(t); {
+			case result.Status.Included.Height == 0:
 				p.holdTask(t, result.Err)
+			case t.hasNoEarlierPayment.Load():
+				p.applyUse(t, newUse(p.ledger, result.Status))
+			default:
+				p.held.pushTasks(t)
 			}
 		}
 		tasks = unfinished
@@ -371,11 +401,15 @@ func (p *payer) followOutcomes(ctx context.Context) (err error) {
 		}
 		err := p.ledger.RefreshTransfers(ctx, transfers)
 		tasks = slices.DeleteFunc(tasks, func(t *task) bool {
-			if t.status.State.HasReached(client.StateCredited) {
+			switch {
+			case t.status.State == client.StateRefunded: // It is final only if no other slot has paid the ID, or still can.
+				p.held.pushTasks(t)
+			case t.status.State.HasReached(client.StateCredited):
 				p.applyUse(t, newUse(p.ledger, t.status))
-				return true
+			default:
+				return t.isRemoved.Load()
 			}
-			return t.isRemoved.Load()
+			return true
 		})
 		p.delayAfterFailure(ctx, &backoff, err)
 	}

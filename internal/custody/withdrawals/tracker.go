@@ -22,6 +22,8 @@ type item struct {
 	// accepted is the row as the replica inserted or adopted it. It never changes.
 	accepted          Withdrawal
 	isCancelRequested atomic.Bool
+	// hasNoEarlierPayment is set once that is proven of the releases without payment IDs, which the payment loop does not search.
+	hasNoEarlierPayment atomic.Bool
 	// isRemoved tells the payer to forget the item.
 	isRemoved atomic.Bool
 
@@ -90,11 +92,10 @@ func (t *tracker) listItems() []*item {
 	return slices.SortedFunc(maps.Values(t.items), func(left, right *item) int { return cmp.Compare(left.key, right.key) })
 }
 
-// isPending reports whether no transaction is known to have used the ID of a tracked item.
-func (t *tracker) isPending(i *item) bool {
+func (t *tracker) getState(i *item) State {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return i.progress.State == StatePending && !i.isRemoved.Load()
+	return i.progress.State
 }
 
 // setProgress never returns to an earlier state. It returns the state that the item had.

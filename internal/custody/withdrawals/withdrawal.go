@@ -10,7 +10,7 @@ import (
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/custody/database"
 	"github.com/proofrelay/proofrelay/internal/custody/payoutstore"
-	"github.com/proofrelay/proofrelay/internal/payoutfile"
+	"github.com/proofrelay/proofrelay/internal/sdk/paytext"
 	"github.com/proofrelay/proofrelay/payout"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -121,7 +121,7 @@ func (w Withdrawal) MarshalJSON() ([]byte, error) {
 }
 
 // BuildKey returns the text from which the payment ID of a withdrawal derives. It is that of `proofrelay payout`.
-func BuildKey(id string) string { return payoutfile.NormalizeID(id) }
+func BuildKey(id string) string { return paytext.NormalizeID(id) }
 
 const withdrawalColumns = `id, ledger, receiver, denom, amount, memo, is_cancel_requested, accept_ms, state, transaction_id, saved_height, fee,
 	waiting_reason, owner`
