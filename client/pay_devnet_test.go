@@ -166,6 +166,18 @@ func TestPaymentsOnDevnet(t *testing.T) {
 		w.requireReceived(t, 14)
 	})
 
+	runParallel("the cancel of one spelling never passes as that of another", func(t *testing.T, w *testWallet) {
+		_, err := w.source.CancelPayment(w.ctx, signer, client.CancelRequest{ID: "Cd", FeeDenom: "uusd"})
+		require.NoError(t, err)
+		request := w.newPaymentRequest("cD")
+		_, err = w.source.Pay(w.ctx, signer, request, untilCredited)
+		require.ErrorIs(t, err, client.ErrPaymentConflict)
+		request.ExactID = true
+		_, err = w.source.Pay(w.ctx, signer, request, untilCredited)
+		require.NoError(t, err)
+		w.requireReceived(t, 7)
+	})
+
 	runParallel("payments in flight finish while the signer is unavailable", func(t *testing.T, w *testWallet) {
 		loop := w.source.NewPaymentLoop(&singleUseSigner{Signer: signer})
 		requests := []client.TransferRequest{w.newPaymentRequest(t.Name() + "/signed"), w.newPaymentRequest(t.Name() + "/unsigned")}

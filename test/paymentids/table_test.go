@@ -201,6 +201,8 @@ func (n *network) checkCell(c *cell) {
 	hasClaim := c.hasTwoSpellings() && (isExclusive(c.first.program) || isExclusive(c.second.program))
 	expectedCount, expected := 1, [][2]answer{{answerPaid, answerPaid}}
 	switch {
+	case c.state == stateCancelled && isAmbiguous:
+		expectedCount, expected = 0, [][2]answer{{answerUnpaid, answerRefused}}
 	case c.state == stateCancelled:
 		expectedCount, expected = 0, [][2]answer{{answerUnpaid, answerUnpaid}}
 	case c.state == stateRefunded: // That was a transfer, so its contents differ too.

@@ -172,7 +172,7 @@ func (loop *PaymentLoop) applyVerdict(p *payment, e *paytext.Evidence, verdict p
 	case verdict.State == paytext.StateUnknown:
 		t.needsOtherLedger = t.needsOtherLedger || use.LedgerID != loop.ledger.ID()
 		return verdict.Err
-	case verdict.IsAmbiguous && loop.Resolver.Scope == paytext.ScopeLedger:
+	case verdict.IsAmbiguous && loop.Resolver.Scope == paytext.ScopeLedger && (t.request != nil || use.Kind != paytext.UseCancelled):
 		p.status, p.failure = new(*use.Status), newAmbiguityError(t.text, use)
 	case verdict.State == paytext.StateClosing:
 	case verdict.State == paytext.StateOpen:

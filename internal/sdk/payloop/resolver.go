@@ -259,7 +259,7 @@ func FindPayment(ctx context.Context, l *chain.Ledger, sender protocol.Address, 
 	}
 	evidence := (&Resolver{Ledger: l, Sender: sender}).FindEvidence(ctx, []string{identifier})[0]
 	switch verdict := paytext.Decide(&evidence, nil); {
-	case verdict.IsAmbiguous:
+	case verdict.IsAmbiguous && verdict.Use.Kind != paytext.UseCancelled:
 		return verdict.Use.Status, newAmbiguityError(identifier, verdict.Use)
 	case verdict.State == paytext.StateOpen:
 		uses := evidence.ListUses()

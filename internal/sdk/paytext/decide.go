@@ -137,8 +137,8 @@ type Verdict struct {
 	State State
 	// Use is the payment, the refund, the cancel, the claim or the unread slot that decides State. It is nil in StateOpen.
 	Use *Use
-	// IsAmbiguous means that Use is a payment or a refund of the normalized spelling, and that nothing ties it to the exact one.
-	// It is either that of payout of release 0.4.0 for this text, or that of an SDK for another text.
+	// IsAmbiguous means that Use has the normalized spelling, and that nothing ties it to the exact one. It is either that of
+	// release 0.4.0 for this text, or that of an SDK for another text.
 	IsAmbiguous bool
 	// Err explains StateUnknown and StateReserved. In StateOpen, it says why the other ledger was not read.
 	Err error
@@ -210,7 +210,7 @@ func findKind(uses []*Use, kind UseKind) *Use {
 }
 
 func (e *Evidence) newVerdict(state State, use *Use) Verdict {
-	isAmbiguous := use == &e.Normalized && use.Kind != UseCancelled && e.Exact.Kind != UseClaim && !e.SignsNormalized
+	isAmbiguous := use == &e.Normalized && e.Exact.Kind != UseClaim && !e.SignsNormalized
 	return Verdict{State: state, Use: use, IsAmbiguous: isAmbiguous}
 }
 

@@ -52,7 +52,7 @@ export class SpelledPayment {
     const { verdict, found } = await this.#lookUpSpellings();
     if (found instanceof Error) throw found;
     if (found.state === "unused") return found;
-    requireOwnPayment(verdict, found);
+    requireOwnPayment(verdict, found, false);
     return verdict.state === "closing" ? { id: found.id, state: "unknown", paymentId: found.paymentId } : found;
   }
 
@@ -73,7 +73,7 @@ export class SpelledPayment {
         await sleep(backoff.recordFailure(MAX_OUTAGE_BACKOFF_MS), options.signal);
         continue;
       }
-      if (found.state !== "unused") requireOwnPayment(verdict, found);
+      if (found.state !== "unused") requireOwnPayment(verdict, found, !!createPayment);
       if (verdict.state === "closing" || (verdict.state === "open" && !createPayment)) {
         await this.#cancelSpellings(verdict.open, createCancel);
         continue;
@@ -124,9 +124,10 @@ export class SpelledPayment {
   }
 }
 
-function requireOwnPayment(verdict: Verdict, found: Status): void {
+/** A payer must not adopt the cancel of what may be another ID. */
+function requireOwnPayment(verdict: Verdict, found: Status, isPayer: boolean): void {
   if (verdict.state === "reserved") throw new PaymentConflictError(found);
-  if (verdict.isAmbiguous) throw new AmbiguousIdError(found);
+  if (verdict.isAmbiguous && (isPayer || found.state !== "cancelled")) throw new AmbiguousIdError(found);
 }
 
 function hasEnded({ state }: Status): boolean {

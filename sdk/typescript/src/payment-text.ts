@@ -20,7 +20,7 @@ export interface Verdict {
   state: "open" | "paid" | "unknown" | "reserved" | "closing" | "cancelled" | "refunded";
   /** The spelling that decides state or, with `open`, under which to pay. */
   spelling: Spelling;
-  /** Nothing ties that payment or refund to the exact spelling, so it may belong to another text. */
+  /** Nothing ties that payment, refund or cancel to the exact spelling, so it may belong to another text. */
   isAmbiguous: boolean;
   /** The spellings that a cancel must use. */
   open: Spelling[];
@@ -63,7 +63,7 @@ export function decideText(uses: Record<Spelling, Use>, validityBlocks: bigint):
   const hasExpired = (exact.kind === "cancelled" || exact.kind === "refunded") && normalized.height >= exact.height + validityBlocks;
   const open = (["exact", "normalized"] as const).filter((spelling) => uses[spelling].kind === "none" && !hasExpired);
   const describeEnd = (state: Verdict["state"], spelling: Spelling): Verdict => {
-    const isAmbiguous = spelling === "normalized" && normalized.kind !== "cancelled" && exact.kind !== "claim" && exact.kind !== "foreign";
+    const isAmbiguous = spelling === "normalized" && exact.kind !== "claim" && exact.kind !== "foreign";
     return { state, spelling, isAmbiguous, open: state === "closing" ? open : [] };
   };
   const [paid, unknown, foreign, end] = [findKind("paid"), findKind("unknown"), findKind("foreign"), findKind("refunded") ?? findKind("cancelled")];

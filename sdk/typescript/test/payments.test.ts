@@ -57,6 +57,15 @@ await test("payment IDs on a devnet", { timeout: 600_000 }, async (context) => {
     assert.equal((await client.findPayment(sender, request.id.toLowerCase())).state, "cancelled");
   });
 
+  await context.test("the cancel of one spelling never passes as that of another", async () => {
+    const suffix = randomUUID();
+    const [cancelled, separate] = ["Ab", "aB"].map((prefix) => ({ ...createRequest("kestrel"), id: prefix + suffix }));
+    assert.equal((await cancel(cancelled)).state, "cancelled");
+    await assert.rejects(client.pay(alice, separate, { signal }), { name: "PaymentConflictError", message: /exactId/ });
+    await client.pay(alice, { ...separate, exactId: true }, { signal, until: "credited" });
+    assert.deepEqual(await getReceived(separate), [separate.amount]);
+  });
+
   await context.test("other content is a conflict, also if it could not be signed or paid", async () => {
     const { receiver } = createRequest();
     for (const fields of [{ amount: 1n }, { amount: 1n << 200n }, { memo: "x" }, { denom: "ukes" }, { denom: "unlisted" }, { channelId: 1n }, { receiver }, { receiver: sender }]) {
