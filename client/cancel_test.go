@@ -10,6 +10,7 @@ import (
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/cli/paymentcmd"
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
+	"github.com/proofrelay/proofrelay/internal/sdk/paytext"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -51,4 +52,19 @@ func TestFeeDenomCoversTheEstimate(t *testing.T) {
 		n.openClient()
 		require.Equal(t, expected, paymentcmd.SelectFeeDenom(n.ctx, n.kestrel.sdk, senderKey.Address(), feeCount, 0))
 	}
+}
+
+func TestCancelOnOneLedgerIsFinalOnceTheOtherLedgersPaymentsHaveExpired(t *testing.T) {
+	n := startNetwork(t)
+	require.Empty(t, n.Kestrel.CommitTransactions(n.Kestrel.SignPayment(0, "w-1", n.Kestrel.BuildCancel())).Skipped)
+	findState := func(blockCount uint64) paytext.State {
+		n.Osprey.CommitEmptyBlocks(int(blockCount))
+		n.publishBlocks()
+		n.openClient()
+		lookup := paymentcmd.PaymentLookup{Ledger: n.kestrel.sdk, Identifier: "w-1", Sender: senderKey.Address(), SkipHistory: true}
+		return lookup.FindOnEitherLedger(n.ctx)[0].State
+	}
+	// Block 1 of each ledger has the same time.
+	require.Equal(t, paytext.StateClosing, findState(1+protocol.GetMaxValidityBlocks(n.osprey.sdk.Schedule().BlockInterval)))
+	require.Equal(t, paytext.StateCancelled, findState(1))
 }

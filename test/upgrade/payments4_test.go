@@ -25,7 +25,7 @@ func TestIDsOfRelease040StillCount(t *testing.T) {
 		}
 		for _, id := range []string{"CANCELLED", "CANCELLED-EXACT", "CANCELLED-NORMALIZED"} {
 			n.runWithExitCode(exitRefunded, "payout "+id+".csv"+key)
-			n.runWithExitCode(exitCancelled, "status --id "+id+key)
+			n.runWithExitCode(exitCancelled, "status --ledger kestrel --id "+id+key)
 			n.runWithExitCode(exitCancelled, "send "+carol+" 1000 uusd --id "+id+key)
 		}
 		require.NoError(t, os.RemoveAll(filepath.Join(n.workDirectory, "proofrelay")))

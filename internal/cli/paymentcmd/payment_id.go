@@ -193,6 +193,18 @@ func checkUnusedID(ctx context.Context, lookup *PaymentLookup) error {
 	}
 }
 
+// checkUnpaidID refuses to sign a cancel for a later submission if that could execute although the ID is paid.
+func checkUnpaidID(ctx context.Context, lookup *PaymentLookup) error {
+	switch result := lookup.FindResult(ctx, nil); {
+	case result.State == paytext.StateUnknown:
+		return result.Err
+	case result.State == paytext.StatePaid && (result.Ledger != lookup.Ledger || result.Status.PaymentID != protocol.DerivePaymentID(lookup.Identifier)):
+		return newTooLateError(result.Status)
+	default:
+		return nil
+	}
+}
+
 type cancelFlags struct {
 	request      client.CancelRequest
 	fee          string
@@ -252,8 +264,12 @@ func NewCancelCommand(app *console.Application) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		lookup := newPaymentLookup(app, ledger, signer, options.request.ID, options.skipHistory)
 		if options.signOnlyPath == "" {
-			return cancelID(ctx, newPaymentLookup(app, ledger, signer, options.request.ID, options.skipHistory), signer, &options)
+			return cancelID(ctx, lookup, signer, &options)
+		}
+		if err := checkUnpaidID(ctx, lookup); err != nil {
+			return err
 		}
 		if options.request.FeeDenom == "" {
 			options.request.FeeDenom = SelectFeeDenom(ctx, ledger, console.GetPublicKey(signer).Address(), protocol.CountMinimumFees(1, true), options.request.MaxFeeMultiple)

@@ -111,6 +111,9 @@ func (l *PaymentLookup) FindOnEitherLedger(ctx context.Context) []PaymentResult 
 	results := []PaymentResult{l.newResult(l.Ledger, first, nil), l.newResult(l.Ledger.Counterparty(), &second, nil)}
 	for _, state := range []paytext.State{paytext.StatePaid, paytext.StateUnknown, paytext.StateRefunded, paytext.StateCancelled, paytext.StateClosing} {
 		if index := slices.IndexFunc(results, func(result PaymentResult) bool { return result.State == state }); index >= 0 {
+			if other := results[1-index]; state != paytext.StateClosing && results[index].IsUsed() && other.State == paytext.StateClosing {
+				return []PaymentResult{l.confirmEnd(ctx, results[index], []*paytext.Evidence{first, &second}[1-index].Exact.Height)}
+			}
 			return results[index : index+1]
 		}
 	}
@@ -121,6 +124,27 @@ func (l *PaymentLookup) FindOnEitherLedger(ctx context.Context) []PaymentResult 
 		return []PaymentResult{NewUnknownResult(l.Ledger, l.Identifier, cmp.Or(inactiveErr, results[0].Err, results[1].Err))}
 	}
 	return open
+}
+
+// confirmEnd returns end, a cancel or a refund on one ledger, unless a payment that was signed before it can still execute on the
+// other ledger, where the ID is unused up to unusedHeight. No lookup sees such a payment.
+func (l *PaymentLookup) confirmEnd(ctx context.Context, end PaymentResult, unusedHeight uint64) PaymentResult {
+	other := end.Ledger.Counterparty()
+	if validityBlocks := protocol.GetMaxValidityBlocks(other.Schedule().BlockInterval); unusedHeight > validityBlocks {
+		// Whatever was signed before this block has expired.
+		header, err := other.GetHeader(ctx, unusedHeight-validityBlocks)
+		if err == nil && header.Time().After(end.Status.Included.Time) {
+			return end
+		}
+	}
+	if balances, err := other.GetBalances(ctx, l.Sender); err == nil && len(balances.Coins) == 0 {
+		return end
+	}
+	result := NewUnknownResult(end.Ledger, l.Identifier, fmt.Errorf(
+		"the ID is %s on ledger %s, but a payment from ledger %s may be pending for up to %s; pass the paying ledger as --ledger",
+		end.State, end.Ledger.ID(), other.ID(), protocol.MaxValidity))
+	result.State, result.Err = paytext.StateClosing, console.NewExitError(console.ExitUndetermined, result.Err)
+	return result
 }
 
 func (l *PaymentLookup) newResult(ledger *client.Ledger, evidence *paytext.Evidence, request *client.TransferRequest) PaymentResult {
