@@ -33,5 +33,5 @@ Pools ignore peers' bundles only 5 s after submissions stop. Views of the shorta
 
 ## Limits
 
-The other ledger keeps accepting transfers, and their delivery uses this ledger's reserve. A Byzantine proposer can still fill its own blocks. Validators of 0.3.0 neither report nor refuse.
+The other ledger keeps accepting transfers, and their delivery uses this ledger's reserve. A Byzantine proposer could still fill its own blocks, until [a later fix](bugs/proposer-fills-disks-during-shortage.md). Validators of 0.3.0 neither report nor refuse.
 The tests inject the free space. A later run on a real file system showed that [a backlog outgrew the reserve](bugs/backlog-outgrows-disk-reserve.md).

@@ -83,8 +83,8 @@ func (n *node) openLedger() error {
 	})
 	n.replica = replica.New(replica.Options{
 		Genesis: n.genesis, Parameters: parameters, Store: n.store, Tip: n.tip, Bodies: n.bodies, Mempool: n.mempool,
-		RelayPool: n.relays,
-		Mesh:      n.mesh, IsExpectedProposer: n.chain.IsExpectedProposer, Now: n.clock.Now,
+		RelayPool: n.relays, HasDiskShortage: n.diskGuard.RefusesBundles,
+		Mesh: n.mesh, IsExpectedProposer: n.chain.IsExpectedProposer, Now: n.clock.Now,
 		Retention: n.config.GetRetention(), Logger: n.logger, Registerer: n.registry,
 	})
 	n.services = append(n.services, n.diskGuard.Run, n.mempool.Run, n.relays.Run, n.replica.Run)

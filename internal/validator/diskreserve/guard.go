@@ -13,7 +13,8 @@
 //   - It ignores its peers' payments only after a shortage has lasted for gracePeriod. Honest peers have stopped
 //     accepting payments by then, so no honest proposer omits one that an honest voter expects.
 //   - A peer's report stands until its next one. A validator that has exited with a full disk therefore still counts.
-//   - Nothing here affects votes, relay messages, governance or the validity of a block.
+//   - From then on it also prevotes nil, in the first rounds of a height, for a proposal with payments that it has not pooled.
+//   - Nothing here affects relay messages, governance or the validity of a block.
 package diskreserve
 
 import (

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -24,6 +25,10 @@ const (
 	minFetchTimeout  = time.Second
 	fetchTimePerByte = 10 * time.Nanosecond
 )
+
+// maxShortageUnexpectedBytes replaces the limit during a disk shortage, and announcing a bundle then does not make it expected.
+// A proposer could otherwise fill the disks with payments of its own. It has room for a governance operation in transit.
+const maxShortageUnexpectedBytes = protocol.MaxTransactionSize + binary.MaxVarintLen32
 
 var errUnexpectedBundles = errors.New("too many bundles were neither pooled nor announced in time")
 
@@ -74,14 +79,22 @@ func (r *Replica) sumDistinctPooledSizes(bundles []protocol.BlockItem) (byteCoun
 	return byteCount
 }
 
+func (r *Replica) hasDiskShortage() bool {
+	return r.options.HasDiskShortage != nil && r.options.HasDiskShortage()
+}
+
 // checkUnexpectedBundles judges by the sizes that the items declare.
 func (r *Replica) checkUnexpectedBundles(
 	parent *ledger.State, bundles []protocol.BlockItem, proposer protocol.Address,
 ) error {
 	unexpectedBytes := r.sumUnpooledSizes(bundles)
+	maxBytes, hasShortage := r.maxUnexpectedBytes, r.hasDiskShortage()
+	if hasShortage {
+		maxBytes = maxShortageUnexpectedBytes
+	}
 	// Only pooled bundles raise the limit, because the proposer alone decides what it announces.
-	maxBytes := r.maxUnexpectedBytes + r.sumDistinctPooledSizes(bundles)/bodies.PooledPerUnexpectedByte
-	if unexpectedBytes > maxBytes {
+	maxBytes += r.sumDistinctPooledSizes(bundles) / bodies.PooledPerUnexpectedByte
+	if unexpectedBytes > maxBytes && !hasShortage {
 		unexpectedBytes = r.sumUnpooledSizes(bundles[r.prefix.Load().countExecuted(parent, proposer, bundles):])
 	}
 	if unexpectedBytes > maxBytes {

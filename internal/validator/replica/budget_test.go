@@ -79,6 +79,41 @@ func TestPreviewHasTheLimitOfAProposal(t *testing.T) {
 	require.Zero(t, f.verifier.VerifiedCount())
 }
 
+// Honest pools then admit only governance operations, so any other bundle is a Byzantine proposer's own.
+func TestProposerCannotFillItsBlockDuringADiskShortage(t *testing.T) {
+	newShortageFixture := func(t *testing.T) *draftFixture {
+		f := newDraftFixture(t)
+		f.follower.options.HasDiskShortage = func() bool { return true }
+		f.addBundle(slices.Repeat([]uint64{1}, 120)...)
+		f.addBundle(1)
+		require.Greater(t, f.pooled[1].Reference.Size, maxShortageUnexpectedBytes)
+		return f
+	}
+	t.Run("one transaction in transit", func(t *testing.T) {
+		f := newShortageFixture(t)
+		require.True(t, f.isAccepted(f.pooled[:1]))
+	})
+	t.Run("pooled before the shortage", func(t *testing.T) {
+		f := newShortageFixture(t)
+		f.follower.options.Bodies.AddBundle(f.pooled[1])
+		require.True(t, f.isAccepted(f.pooled))
+	})
+	t.Run("unannounced", func(t *testing.T) {
+		f := newShortageFixture(t)
+		require.False(t, f.isAccepted(f.pooled))
+		require.False(t, f.isAccepted(f.pooled))
+		require.Zero(t, f.verifier.VerifiedCount())
+		require.True(t, f.isAccepted(f.pooled), "validators that disagree about the shortage must still decide")
+	})
+	t.Run("announced", func(t *testing.T) {
+		f := newShortageFixture(t)
+		f.proposer.extendDraft(f.State(), true)
+		require.ErrorIs(t, f.executeNextOrder(), errUnexpectedBundles)
+		require.False(t, f.isAccepted(f.pooled))
+		require.Zero(t, f.verifier.VerifiedCount())
+	})
+}
+
 func TestPooledBundlesRaiseTheLimitByAQuarter(t *testing.T) {
 	for bundleCount, isExpectedAccepted := range map[int]bool{7: true, 8: false} {
 		f := newBudgetFixture(t, bundleCount)

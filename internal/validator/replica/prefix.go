@@ -141,6 +141,11 @@ func (r *Replica) extendPrefix(prefix *prefixExecution) (isComplete bool, err er
 	if err := prefix.parent.Limits().CheckItems(&ledger.BlockItems{Bundles: announced}); err != nil {
 		return false, err
 	}
+	if r.hasDiskShortage() { // The bodies of an announcement are stored even if its proposal is rejected.
+		if err := r.checkUnexpectedBundles(prefix.parent, announced, prefix.proposer); err != nil {
+			return false, err
+		}
+	}
 	// No pool writes the bodies of a long announcement, so each step's are synced during the next step.
 	waitForSync := func() error { return nil }
 	for {

@@ -71,6 +71,8 @@ type Options struct {
 	Mesh       *peer.Mesh
 	// IsExpectedProposer reports whether the next proposal is due from a validator.
 	IsExpectedProposer func(protocol.PublicKey) bool
+	// HasDiskShortage, unless nil, reports whether honest pools admit no payments because the ledger's disks are nearly full.
+	HasDiskShortage func() bool
 	// Now is the ledger's clock.
 	Now func() time.Time
 	// Retention is the store's history retention.
