@@ -29,6 +29,8 @@ Only a ledger rule could collect its fee. The pool can keep it from [displacing 
 | While many sequences fail, admit successors of a payment with an ID only into spare capacity | Chosen too. That sender was then refused in none. |
 
 The raised rate never exceeds a limit of the machines, because failed transactions do load them. Both rules begin one block after the first failures.
+They apply to each resource. In `TestCancelledHeavyOperationsDisplaceNoWallet`, cancelled chains of openings, long memos or payment IDs get no wallet refused,
+against about 58% of the requests without the two rules.
 Accounts that overspend can still [displace a busier sender](bugs/overspending-accounts-displace-busier-senders.md).
 
 ## Cost
