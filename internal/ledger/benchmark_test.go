@@ -73,6 +73,11 @@ func benchmarkStages(b *testing.B, addresses []protocol.Address, drawAccount fun
 	measureStage(b, "collect_garbage", func(*testing.B) { runtime.GC() })
 	measureExecution(b, "send", source.State(), transfers, ledger.Counts{Transactions: benchmarkTransferCount, SentPackets: benchmarkTransferCount})
 	measureFinish(b, source.State(), transfers)
+	measureStage(b, "propose", func(b *testing.B) {
+		builder := source.State().StartProposal(ledger.ProposalOptions{})
+		builder.AddBundles(transfers.Bundles)
+		require.Equal(b, benchmarkTransferCount, builder.Finish(ledgertest.ProposerAddress, nil).Result.Counts.Transactions)
+	})
 	source.CommitBlock(transfers)
 
 	deliveries := destination.ListPendingRelays()
