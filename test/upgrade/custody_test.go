@@ -1,9 +1,13 @@
 package upgrade
 
 import (
+	"database/sql"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
@@ -44,6 +48,44 @@ func TestCustodyImportsTheExchangeOfRelease020(t *testing.T) {
 	require.ElementsMatch(t, eventIDs[0], eventIDs[1])
 	require.Regexp(t, "^111 kestrel/ukes", n.runCommand("balance "+n.getAddress("dave.key", "osprey")))
 	require.NotContains(t, n.runCommand("balance "+n.getAddress("dave.key", "kestrel")), "1000")
+}
+
+// generate_custody4.sh describes the withdrawals and the deposit.
+func TestCustodyResumesTheDatabaseOfRelease040(t *testing.T) {
+	n := unpackArchive(t, "testdata/custody4.tar.gz")
+	n.runCommand("devnet up")
+	_, settings, _ := strings.Cut(n.readFile("old.toml"), "deposits.seed_file")
+	service := n.startCustody("custody.db", false, `withdrawals.validity = "4s"`, "deposits.seed_file"+settings, `"exchange"`, `"none"`)
+	require.JSONEq(t, n.readFile("address.json"), service.callUntil(http.StatusOK, "POST", "/v1/addresses", `{"ledger": "kestrel", "customer_id": "42"}`))
+	var heightCount int
+	db, err := sql.Open("sqlite", filepath.Join(n.workDirectory, "custody.db")+"?_pragma=busy_timeout(10000)")
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(db.QueryRow(`SELECT count(*) FROM saved_heights WHERE ledger = 'osprey'`).Scan(&heightCount), db.Close()))
+	require.Zero(t, heightCount, "the conflict had stored a height of Kestrel for Osprey")
+
+	n.runCommand("send " + n.getAddress("hot.key", "kestrel") + " 1000000 ukes --key devnet/keys/alice.key --wait")
+	n.runCommand("send " + n.getAddress("hot.key", "osprey") + " 1000 uosp --key devnet/keys/alice.key --wait")
+	expectedStates := map[string]string{
+		"Paid": "paid", "cancelled": "cancelled", "conflict": "conflict", "saved": "paid", "pending": "paid", "Pending-2": "paid", "cancelling": "cancelled",
+	}
+	for id, expected := range expectedStates {
+		require.Equal(t, expected, service.waitForOutcome("GET", id, ""), id)
+	}
+	// The stored rows have their IDs as memos, and the requests have none.
+	service.payWithdrawals(map[string]int{"Paid": 1, "saved": 100, "pending": 1000, "Pending-2": 10_000, "new": 100_000})
+	require.Regexp(t, "^111111 kestrel/ukes", n.runCommand("balance "+n.getAddress("dave.key", "osprey")))
+
+	type eventPage struct {
+		Events    []json.RawMessage
+		Cursor    string
+		IsRewound bool `json:"is_rewound"`
+	}
+	old := decodeJSON[eventPage](t, n.readFile("events.json"))
+	all := decodeJSON[eventPage](t, service.callUntil(http.StatusOK, "GET", "/v1/events", ""))
+	later := decodeJSON[eventPage](t, service.callUntil(http.StatusOK, "GET", "/v1/events?cursor="+old.Cursor, ""))
+	require.False(t, later.IsRewound)
+	require.Equal(t, append(old.Events, later.Events...), all.Events)
+	require.Len(t, all.Events, len(expectedStates)+2, "the deposit and the new withdrawal have events too")
 }
 
 // requireCustodyResumes repeats withdrawals of ukes to dave, by ID and amount, with and without the old exchange.db. That has
