@@ -181,7 +181,10 @@ func TestQueueRepeatsEachTaskUntilItIsCompleted(t *testing.T) {
 		requireClaim(failingReplica, 4, "a3#1")
 		tasks[1].RetryDelay, tasks[2].RetryDelay = -time.Second, time.Hour
 		require.NoError(t, queue.ReleaseTasks(t.Context(), tasks))
-		require.NoError(t, queue.ReleaseTasks(t.Context(), requireClaim(queue, 4, "a1#2", "a3#2")))
+		tasks = requireClaim(queue, 4, "a1#2", "a3#2")
+		tasks[0].IsSkipped = true
+		require.NoError(t, queue.ReleaseTasks(t.Context(), tasks))
+		require.NoError(t, queue.ReleaseTasks(t.Context(), requireClaim(queue, 4, "a1#2")))
 		_, hasWork, err := queue.ClaimTasks(t.Context(), 4)
 		require.NoError(t, err)
 		require.False(t, hasWork)

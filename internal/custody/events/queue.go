@@ -25,10 +25,12 @@ type Queue struct {
 // Task is a claimed event.
 type Task struct {
 	Event
-	// ClaimCount includes this claim.
+	// ClaimCount includes this claim, and no claim that ended with IsSkipped.
 	ClaimCount int
 	// RetryDelay is set by the caller if the task must run again.
 	RetryDelay time.Duration
+	// IsSkipped is set by the caller if it has not run the task, which is then due at once.
+	IsSkipped bool
 
 	position, claimToken, leaseEndMs int64
 }
@@ -78,20 +80,27 @@ const isClaimed = `queue = $1 AND claim_token = $2 AND due_ms = $3 AND position 
 var (
 	deleteTasks   = database.List{Query: `DELETE FROM event_tasks WHERE ` + isClaimed, Item: "?"}
 	postponeTasks = database.List{Query: `UPDATE event_tasks SET due_ms = $4 WHERE ` + isClaimed, Item: "?"}
+	returnTasks   = database.List{Query: `UPDATE event_tasks SET due_ms = $4, claim_count = claim_count - 1 WHERE ` + isClaimed, Item: "?"}
 )
 
-// ReleaseTasks postpones those tasks of one claim that have a RetryDelay, and completes the others. It leaves a task that
+// ReleaseTasks postpones those tasks of one claim that are skipped or have a RetryDelay, and completes the others. It leaves a task that
 // has been claimed again, or whose position a restore has given to another event.
 func (q Queue) ReleaseTasks(ctx context.Context, tasks []*Task) error {
 	if len(tasks) == 0 {
 		return nil
 	}
 	positions := make(map[time.Duration][]any)
+	var skipped []any
 	for _, task := range tasks {
-		positions[task.RetryDelay] = append(positions[task.RetryDelay], task.position)
+		if task.IsSkipped {
+			skipped = append(skipped, task.position)
+		} else {
+			positions[task.RetryDelay] = append(positions[task.RetryDelay], task.position)
+		}
 	}
 	var batch database.Batch
 	batch.Exec(lockQueue, q.Name)
+	batch.QueryList(nil, returnTasks, skipped, q.Name, tasks[0].claimToken, tasks[0].leaseEndMs, time.Now().UnixMilli())
 	for delay, items := range positions {
 		if delay == 0 {
 			batch.QueryList(nil, deleteTasks, items, q.Name, tasks[0].claimToken, tasks[0].leaseEndMs)

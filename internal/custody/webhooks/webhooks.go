@@ -37,9 +37,10 @@ const (
 	requestsPerWorker = 32
 	tasksPerClaim     = 512
 	// No request of a claim starts after claimDuration, so all of them end within taskLease.
-	requestTimeout = 15 * time.Second
-	claimDuration  = 5 * time.Second
-	taskLease      = 30 * time.Second
+	requestTimeout      = 15 * time.Second
+	claimDuration       = 5 * time.Second
+	targetClaimDuration = time.Second
+	taskLease           = 30 * time.Second
 
 	minRetryDelay = time.Second
 	maxRetryDelay = 10 * time.Minute
@@ -95,12 +96,14 @@ func (s *Sender) SendEvents(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for range workerCount {
 		group.Go(func() error {
-			for {
-				tasks, hasWork, err := s.Queue.ClaimTasks(ctx, tasksPerClaim)
+			for claimSize := requestsPerWorker; ; {
+				tasks, hasWork, err := s.Queue.ClaimTasks(ctx, claimSize)
 				if err != nil {
 					return err
 				}
+				startTime := time.Now()
 				pause := s.postTasks(ctx, tasks)
+				claimSize = resizeClaim(claimSize, time.Since(startTime))
 				if !hasWork {
 					pause = events.PollInterval
 				}
@@ -113,6 +116,12 @@ func (s *Sender) SendEvents(ctx context.Context) error {
 	return group.Wait()
 }
 
+// resizeClaim returns the size of a worker's next claim, after one of size has taken duration. A slow receiver gets small claims, so
+// that no worker holds tasks which another could post, and a failure is released soon.
+func resizeClaim(size int, duration time.Duration) int {
+	return min(max(int(time.Duration(size)*targetClaimDuration/max(duration, time.Millisecond)), requestsPerWorker), tasksPerClaim)
+}
+
 // postTasks sets the RetryDelay of the tasks that it does not deliver. It returns a pause if it has delivered none, which bounds
 // the load on a receiver that is down.
 func (s *Sender) postTasks(ctx context.Context, tasks []*events.Task) (pause time.Duration) {
@@ -123,7 +132,7 @@ func (s *Sender) postTasks(ctx context.Context, tasks []*events.Task) (pause tim
 	startTime, startedCount := time.Now(), 0
 	for _, task := range tasks {
 		if time.Since(startTime) > claimDuration {
-			task.RetryDelay = time.Millisecond
+			task.IsSkipped = true
 			continue
 		}
 		startedCount++

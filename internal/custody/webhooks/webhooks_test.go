@@ -8,9 +8,12 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
@@ -86,6 +89,50 @@ func TestEachEventIsSignedAndRetriedUntilItIsAccepted(t *testing.T) {
 			defer mutex.Unlock()
 			assert.Len(t, isAccepted, eventCount)
 		}, time.Minute, 50*time.Millisecond)
+	})
+}
+
+// slowReceiver answers each request after 2 s, and refuses the first attempt of every hundredth event.
+type slowReceiver struct {
+	mutex       sync.Mutex
+	refuseTimes map[string]time.Time
+	retryDelays []time.Duration
+}
+
+func (r *slowReceiver) RoundTrip(request *http.Request) (*http.Response, error) {
+	var event events.Event
+	err := json.NewDecoder(request.Body).Decode(&event)
+	arrivalTime := time.Now()
+	time.Sleep(2 * time.Second)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	response := &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}
+	if refuseTime, isRetry := r.refuseTimes[event.ID]; isRetry {
+		r.retryDelays = append(r.retryDelays, arrivalTime.Sub(refuseTime))
+	} else if strings.HasSuffix(event.ID, "99") {
+		r.refuseTimes[event.ID], response.StatusCode = time.Now(), http.StatusServiceUnavailable
+	}
+	return response, err
+}
+
+func TestFirstRetryIsPromptBehindABacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const eventCount = 2000
+		db := custodytest.OpenDatabase(t, filepath.Join(t.TempDir(), "custody.db"), events.Schema)
+		var batch database.Batch
+		for index := range eventCount {
+			events.Append(&batch, events.Event{ID: fmt.Sprint(index), Type: "test"})
+		}
+		require.NoError(t, db.Write(t.Context(), &batch))
+		sender, err := NewSender(db, "http://localhost/hook", testSecrets, slog.New(slog.DiscardHandler))
+		require.NoError(t, err)
+		receiver := &slowReceiver{refuseTimes: make(map[string]time.Time)}
+		sender.client.Transport = receiver
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer cancel()
+		require.ErrorIs(t, sender.SendEvents(ctx), context.DeadlineExceeded)
+		require.Len(t, receiver.retryDelays, eventCount/100)
+		require.LessOrEqual(t, slices.Max(receiver.retryDelays), 4*time.Second, "the delay of 1 s, and the requests that are then in flight")
 	})
 }
 
