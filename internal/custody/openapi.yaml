@@ -342,7 +342,7 @@ components:
       required: [id, type, timestamp, data]
       properties:
         id: { type: string, description: It is the same after any restore. }
-        type: { type: string, description: "deposit or sweep (a Deposit), withdrawal, imported_balance or skipped_withdrawal. Ignore any other." }
+        type: { type: string, description: "deposit, sweep or income (a Deposit), withdrawal, imported_balance or skipped_withdrawal. Ignore any other." }
         timestamp: { type: string, format: date-time }
         data:
           anyOf:
@@ -375,14 +375,14 @@ components:
         reason: { type: string }
     Deposit:
       type: object
-      required: [ledger, height, time, address, sender, denom, amount]
+      required: [ledger, height, time, address, denom, amount]
       properties:
         ledger: { type: string }
         height: { type: integer }
         time: { type: string, format: date-time }
         address: { type: string }
         customer_id: { type: string }
-        sender: { type: string }
+        sender: { type: string, description: Only income has none. }
         denom: { type: string }
         amount: { $ref: "#/components/schemas/Amount" }
         memo: { type: string }
@@ -405,7 +405,7 @@ components:
         address: { type: string }
         first_height: { type: integer }
         last_height: { type: integer }
-        completeness: { type: string, enum: [proven, quorum], description: The evidence that no row is missing. }
+        completeness: { type: string, enum: [proven], description: The evidence that no row is missing. }
         opening: &statementBalances
           type: object
           nullable: true

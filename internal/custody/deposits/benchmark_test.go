@@ -16,6 +16,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/custody/database"
 	"github.com/proofrelay/proofrelay/internal/custody/events"
 	"github.com/proofrelay/proofrelay/internal/devnet/devnettest"
+	"github.com/proofrelay/proofrelay/internal/sdk/accounting"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -58,7 +59,7 @@ func BenchmarkCommitBlock(b *testing.B) {
 					})
 				}
 				b.StartTimer()
-				_, err := scanner.commitPages(b.Context(), []client.DepositPage{page})
+				_, err := scanner.commitPages(b.Context(), []accounting.CreditPage{{DepositPage: page}})
 				require.NoError(b, err)
 				b.StopTimer()
 				startTime := time.Now()

@@ -157,6 +157,7 @@ func TestOnDevnet(t *testing.T) {
 	for name, test := range map[string]func(*scanTest){
 		"invalid registrations change nothing":         testInvalidRegistrations,
 		"a refused concurrent request changes nothing": testConcurrentRegistrations,
+		"fee income has events":                        testIncome,
 		"a registration during a scan is not lost":     testRegistrationDuringAScan,
 		"a lost database yields the same event IDs":    testLostDatabase,
 		"a promoted replica loses no deposit":          testPromotedReplica,
@@ -334,6 +335,37 @@ func testPromotedReplica(s *scanTest) {
 	require.EqualValues(s, 1, s.waitForStatus(func(LedgerStatus) bool { return true }).CustomerAddressCount)
 	s.register(late)
 	s.requireTotals(height, map[string]uint64{"early": 111, "late": 111})
+}
+
+// On Kestrel, the relayer earns a delivery share of one transfer and a settlement share of the other.
+func testIncome(s *scanTest) {
+	s.startReplica()
+	alice := s.LoadAccount(s, "alice")
+	height := custodytest.PayEach(s, s.Osprey, alice, "uosp", 1, "", protocol.FormatAddress("kestrel", alice.Address()))
+	_, err := s.Kestrel.Pay(s.Context(), alice.Signer(), client.TransferRequest{PaymentRequest: client.PaymentRequest{
+		ID: "income", Receiver: protocol.FormatAddress("osprey", alice.Address()), Denom: "uusd", Amount: protocol.NewAmount(1),
+	}}, client.WaitOptions{})
+	require.NoError(s, err)
+	var relayer protocol.Address
+	for block, err := range s.Kestrel.ReadEvents(s.Context(), height, height, protocol.EventBatchReceived) {
+		require.NoError(s, err)
+		relayer = block.Events[0].(*protocol.BatchReceived).FeeReceiver
+	}
+	s.register(Registration{Address: protocol.FormatAddress("kestrel", relayer), StartHeight: 1})
+	balances, err := s.Kestrel.GetBalances(s.Context(), relayer)
+	require.NoError(s, err)
+	s.waitForStatus(func(status LedgerStatus) bool { return status.CompleteHeight >= balances.Height })
+	page, err := events.ReadPage(s.Context(), s.service.DB, "", 10_000)
+	require.NoError(s, err)
+	sums := make(map[string]protocol.Amount)
+	for _, event := range page.Events {
+		var payment Payment
+		require.NoError(s, json.Unmarshal(event.Data.(json.RawMessage), &payment))
+		if event.Type == EventIncome && payment.Height <= balances.Height {
+			sums[payment.Denom], _ = sums[payment.Denom].Add(payment.Amount)
+		}
+	}
+	require.Equal(s, map[string]protocol.Amount{"uusd": balances.GetAmount("uusd"), "osprey/uosp": balances.GetAmount("osprey/uosp")}, sums)
 }
 
 func testImportedBlocks(s *scanTest) {

@@ -2,6 +2,7 @@ package deposits
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/custody/database"
 	"github.com/proofrelay/proofrelay/internal/custody/events"
+	"github.com/proofrelay/proofrelay/internal/sdk/accounting"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -22,9 +24,11 @@ const (
 const (
 	EventDeposit = "deposit"
 	EventSweep   = "sweep"
+	// EventIncome reports the fees that an address has earned as a relayer's or a validator's, and the supply of a new denom.
+	EventIncome = "income"
 )
 
-// Payment is the data of an EventDeposit or an EventSweep.
+// Payment is the data of each of those events. An EventIncome has no Sender.
 type Payment struct {
 	Ledger string    `json:"ledger"`
 	Height uint64    `json:"height"`
@@ -32,7 +36,7 @@ type Payment struct {
 	// Address is the receiver.
 	Address    string `json:"address"`
 	CustomerID string `json:"customer_id,omitempty"`
-	Sender     string `json:"sender"`
+	Sender     string `json:"sender,omitempty"`
 	protocol.Coin
 	Memo string `json:"memo,omitempty"`
 	// Fee is set for a sweep.
@@ -46,15 +50,22 @@ func FormatSweepTopic(ledgerID string) string { return "sweep/" + ledgerID }
 // blockDeposit is a deposit to any address, with the height of its block.
 type blockDeposit struct {
 	*client.Deposit
-	height uint64
+	height   uint64
+	isIncome bool
 }
 
 // buildEvents returns the events of pages in order. It looks the receivers up on several connections.
-func (s *Scanner) buildEvents(ctx context.Context, identity database.Identity, pages []client.DepositPage) ([]events.Event, error) {
+func (s *Scanner) buildEvents(ctx context.Context, identity database.Identity, pages []accounting.CreditPage) ([]events.Event, error) {
 	var all []blockDeposit
 	for _, page := range pages {
 		for index := range page.Deposits {
-			all = append(all, blockDeposit{&page.Deposits[index], page.Height})
+			all = append(all, blockDeposit{&page.Deposits[index], page.Height, false})
+		}
+		for _, income := range page.Income {
+			all = append(all, blockDeposit{&client.Deposit{
+				ID: fmt.Sprintf("income/%s:%d:%s", protocol.FormatAddress(s.ledger.ID(), income.Receiver), page.Height, income.Denom), Time: page.Time,
+				Receiver: income.Receiver, Denom: income.Denom, Amount: income.Amount,
+			}, page.Height, true})
 		}
 	}
 	chunks := slices.Collect(slices.Chunk(all, depositsPerLookup))
@@ -90,6 +101,9 @@ func (s *Scanner) selectEvents(ctx context.Context, identity database.Identity, 
 		case isRegistered && deposit.height >= record.startHeight && !record.imported.Contains(deposit.height):
 			data := s.convertDeposit(deposit)
 			event := events.Event{ID: deposit.ID, Type: EventDeposit, Height: deposit.height, Data: data}
+			if deposit.isIncome {
+				event.Type = EventIncome
+			}
 			if data.CustomerID = record.customerID; data.CustomerID != "" {
 				event.Topic = FormatSweepTopic(s.ledger.ID())
 			}
@@ -105,9 +119,13 @@ func (s *Scanner) isSweep(deposit *client.Deposit) bool {
 }
 
 func (s *Scanner) convertDeposit(deposit blockDeposit) *Payment {
-	return &Payment{
+	payment := &Payment{
 		Ledger: s.ledger.ID(), Height: deposit.height, Time: deposit.Time.UTC(),
-		Address: protocol.FormatAddress(s.ledger.ID(), deposit.Receiver), Sender: protocol.FormatAddress(deposit.SourceLedgerID, deposit.Sender),
-		Coin: protocol.Coin{Denom: deposit.Denom, Amount: deposit.Amount}, Memo: deposit.Memo, TransactionID: deposit.TransactionID,
+		Address: protocol.FormatAddress(s.ledger.ID(), deposit.Receiver),
+		Coin:    protocol.Coin{Denom: deposit.Denom, Amount: deposit.Amount}, Memo: deposit.Memo, TransactionID: deposit.TransactionID,
 	}
+	if !deposit.isIncome {
+		payment.Sender = protocol.FormatAddress(deposit.SourceLedgerID, deposit.Sender)
+	}
+	return payment
 }

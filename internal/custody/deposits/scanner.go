@@ -18,6 +18,8 @@ import (
 	"github.com/proofrelay/proofrelay/internal/custody/events"
 	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/poll"
+	"github.com/proofrelay/proofrelay/internal/sdk/accounting"
+	"github.com/proofrelay/proofrelay/internal/sdk/chain"
 	"github.com/proofrelay/proofrelay/lightclient"
 )
 
@@ -70,19 +72,36 @@ func (s *Scanner) FollowTip(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if state.nextHeight == 0 {
+		if err := s.requestColdSweeps(ctx); err != nil {
+			return err
+		}
+	}
 	firstHeight := tip.Height()
 	if state.nextHeight > 0 && state.nextHeight <= firstHeight && firstHeight-state.nextHeight <= maxCatchUpBlocks {
 		firstHeight = state.nextHeight
 	}
-	for page, err := range s.ledger.ReadAllDeposits(ctx, s.ledger.NewCursor(firstHeight), maxHeight) {
+	for page, err := range accounting.ReadAllCredits(ctx, chain.Unwrap(s.ledger), s.ledger.NewCursor(firstHeight), maxHeight) {
 		if err == nil {
-			_, err = s.commitPages(ctx, []client.DepositPage{page})
+			_, err = s.commitPages(ctx, []accounting.CreditPage{page})
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// requestColdSweeps has a new database scan all blocks if the hot wallet may have swept before, which no registration would reveal.
+// Each such sweep uses the wallet's account sequence.
+func (s *Scanner) requestColdSweeps(ctx context.Context) error {
+	sequence, err := s.ledger.GetAccountSequence(ctx, s.service.HotAddress)
+	if err != nil || sequence == 0 {
+		return err
+	}
+	var batch database.Batch
+	requestScan(&batch, s.ledger.ID(), 1)
+	return s.service.DB.Write(ctx, &batch)
 }
 
 // ScanEarlierBlocks scans the pending blocks that FollowTip has passed, the latest range first. The failure of one range does
@@ -114,10 +133,10 @@ func (s *Scanner) ScanEarlierBlocks(ctx context.Context) error {
 
 // scanRange ends early after rangeTimeSlice, and once another replica is ahead.
 func (s *Scanner) scanRange(ctx context.Context, heights eventlog.HeightRange) error {
-	var pages []client.DepositPage
+	var pages []accounting.CreditPage
 	depositCount, nextHeight := 0, heights.First
 	startTime, commitTime := time.Now(), time.Now()
-	for page, err := range s.ledger.ReadAllDeposits(ctx, s.ledger.NewCursor(heights.First), heights.Last) {
+	for page, err := range accounting.ReadAllCredits(ctx, chain.Unwrap(s.ledger), s.ledger.NewCursor(heights.First), heights.Last) {
 		if err != nil {
 			_, commitErr := s.commitPages(ctx, pages)
 			return cmp.Or(commitErr, s.recordGap(ctx, nextHeight, err))
@@ -160,13 +179,13 @@ func (s *Scanner) loadState(ctx context.Context) (*scanState, error) {
 }
 
 // commitPages appends the events of consecutive pages, and returns the heights that remain pending.
-func (s *Scanner) commitPages(ctx context.Context, pages []client.DepositPage) (eventlog.Ranges, error) {
+func (s *Scanner) commitPages(ctx context.Context, pages []accounting.CreditPage) (eventlog.Ranges, error) {
 	if len(pages) == 0 {
 		return nil, nil
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	firstHeight, lastPage := pages[0].Height, &pages[len(pages)-1]
+	firstHeight, lastPage := pages[0].Height, &pages[len(pages)-1].DepositPage
 	for {
 		state, err := s.loadState(ctx)
 		if err != nil {

@@ -1,7 +1,9 @@
 package sweeps
 
 import (
+	"cmp"
 	"context"
+	"errors"
 
 	"github.com/proofrelay/proofrelay/internal/custody/deposits"
 	"github.com/proofrelay/proofrelay/internal/poll"
@@ -56,12 +58,29 @@ func (s *Sweeper) signExcess(ctx context.Context) ([]protocol.SignedTransaction,
 				excess, hasExcess = excess.Sub(retained)
 			}
 		}
-		request, ok := s.buildRequest(protocol.Coin{Denom: denom, Amount: excess}, prices[denom], s.ColdAddress, 0)
-		if hasExcess && ok {
-			request.Sequence, request.Memo = &sequence, deposits.FormatColdMemo(s.ColdAddress)
-			transaction, err := s.Ledger.SignSendWith(ctx, s.HotSigner, request)
-			return []protocol.SignedTransaction{transaction}, err
+		if !hasExcess {
+			continue
+		}
+		if signed, err := s.signColdSweep(ctx, protocol.Coin{Denom: denom, Amount: excess}, prices[denom], sequence); signed != nil || err != nil {
+			return signed, err
 		}
 	}
 	return nil, nil
+}
+
+// signColdSweep returns nothing if excess is not worth a sweep. It halves an amount that the signer refuses, which may have a limit
+// per transaction. Later sweeps move the rest.
+func (s *Sweeper) signColdSweep(ctx context.Context, excess protocol.Coin, p price, sequence uint64) (_ []protocol.SignedTransaction, refusal error) {
+	for ; ; excess.Amount, _ = excess.Amount.DivMod(2) {
+		request, ok := s.buildRequest(excess, p, s.ColdAddress, 0)
+		if !ok {
+			return nil, refusal
+		}
+		request.Sequence, request.Memo = &sequence, deposits.FormatColdMemo(s.ColdAddress)
+		transaction, err := s.Ledger.SignSendWith(ctx, s.HotSigner, request)
+		if !errors.Is(err, protocol.ErrSignerRefused) {
+			return []protocol.SignedTransaction{transaction}, err
+		}
+		refusal = cmp.Or(refusal, err)
+	}
 }

@@ -1,10 +1,13 @@
 package sweeps
 
 import (
+	"cmp"
 	"context"
+	"crypto"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"path/filepath"
 	"testing"
@@ -14,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/externalsigner"
 	"github.com/proofrelay/proofrelay/internal/custody/custodytest"
 	"github.com/proofrelay/proofrelay/internal/custody/database"
 	"github.com/proofrelay/proofrelay/internal/custody/deposits"
@@ -110,6 +114,32 @@ func TestOnDevnet(t *testing.T) {
 		t.Parallel()
 		testColdSweep(newSweepTest(t, network, filepath.Join(t.TempDir(), "custody.db")))
 	})
+	t.Run("an excess above the signer's limit is swept in parts", func(t *testing.T) {
+		t.Parallel()
+		testColdSweepInParts(newSweepTest(t, network, filepath.Join(t.TempDir(), "custody.db")))
+	})
+}
+
+// limitedSigner refuses an amount above depositAmount.
+type limitedSigner struct{ crypto.Signer }
+
+func (s limitedSigner) Sign(random io.Reader, signedBytes []byte, options crypto.SignerOpts) ([]byte, error) {
+	message, err := externalsigner.DecodeMessage(signedBytes)
+	if err != nil || message.Transaction.Amount.Cmp(protocol.NewAmount(depositAmount)) > 0 {
+		return nil, cmp.Or(err, protocol.ErrSignerRefused)
+	}
+	return s.Signer.Sign(random, signedBytes, options)
+}
+
+func testColdSweepInParts(s *sweepTest) {
+	s.sweeper.HotSigner = limitedSigner{s.sweeper.HotSigner}
+	s.sweeper.MaxHotAmounts = map[string]protocol.Amount{"uusd": protocol.NewAmount(depositAmount)}
+	s.sweeper.SumUnpaid = func(context.Context, string) (map[string]protocol.Amount, uint64, error) { return nil, 0, nil }
+	s.deposit("uusd", 4*depositAmount, protocol.FormatAddress("kestrel", s.sweeper.HotAddress))
+	custodytest.RunLoops(s, s.sweeper.SweepExcess)
+	require.EventuallyWithT(s, func(t *assert.CollectT) {
+		require.EqualValues(t, depositAmount, s.getBalance(t, s.sweeper.HotAddress, "uusd"))
+	}, time.Minute, 100*time.Millisecond)
 }
 
 func testDepositSweeps(s *sweepTest) {
@@ -177,12 +207,22 @@ func testColdSweep(s *sweepTest) {
 	require.NoError(s, err)
 	require.Equal(s, protocol.CodeWrongSequence, protocol.GetRejectionCode(rejections[0]))
 
-	custodytest.RunLoops(s, s.sweeper.SweepExcess, s.sweeper.SweepExcess)
+	stopSweeps := custodytest.RunLoops(s, s.sweeper.SweepExcess, s.sweeper.SweepExcess)
 	s.deposit("uusd", excess, hot)
-	require.EventuallyWithT(s, func(t *assert.CollectT) {
-		require.Equal(t, map[string]uint64{deposits.EventSweep: 2 * (excess - fee), "fee": 2 * fee}, s.sumEvents(t, "uusd"))
-	}, time.Minute, 100*time.Millisecond)
+	requireSweeps := func() {
+		require.EventuallyWithT(s, func(t *assert.CollectT) {
+			require.Equal(t, map[string]uint64{deposits.EventSweep: 2 * (excess - fee), "fee": 2 * fee}, s.sumEvents(t, "uusd"))
+		}, time.Minute, 100*time.Millisecond)
+	}
+	requireSweeps()
 	require.EqualValues(s, maxAmount+unpaidAmount, s.getBalance(s, s.sweeper.HotAddress, "uusd"))
 	require.EqualValues(s, 2*(excess-fee), s.getBalance(s, s.sweeper.ColdAddress, "uusd"))
 	require.Zero(s, s.getBalance(s, s.sweeper.ColdAddress, "ukes"))
+
+	// A new database without any registration finds the sweeps too.
+	s.deposit("ukes", 1, hot)
+	stopSweeps()
+	s.openDatabase(filepath.Join(s.TempDir(), "new.db"))
+	s.startReplica()
+	requireSweeps()
 }

@@ -134,6 +134,9 @@ type depositFilter struct {
 	// mayMatch, if set, is false for a batch body that is not worth decoding.
 	mayMatch          func(packets []byte) bool
 	countsAllDeposits bool
+	// visitBlock, if set, gets each block before its page is yielded, with the events of otherKinds too.
+	visitBlock func(block *chain.Block) error
+	otherKinds []protocol.EventKind
 }
 
 func newAddressFilter(receiver protocol.Address) depositFilter {
@@ -174,11 +177,14 @@ func followDeposits(
 			return
 		}
 		resolver := sourceResolver{source: l.Counterparty()}
-		kinds := []protocol.EventKind{protocol.EventBatchReceived, protocol.EventSendsExecuted}
+		kinds := append([]protocol.EventKind{protocol.EventBatchReceived, protocol.EventSendsExecuted}, filter.otherKinds...)
 		for block, err := range l.StreamEvents(ctx, cursor.Height, end, kinds) {
 			builder := depositPageBuilder{ledger: l, filter: filter, start: cursor}
 			if err == nil {
 				err = builder.addBlock(block)
+			}
+			if err == nil && filter.visitBlock != nil {
+				err = filter.visitBlock(block)
 			}
 			if err == nil && len(builder.batches) > 0 {
 				resolver.addTransactionIDs(ctx, builder.batches, func(index int, id protocol.Hash) {
