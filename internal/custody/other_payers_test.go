@@ -3,6 +3,7 @@ package custody
 import (
 	"fmt"
 	"net/http"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -90,6 +91,21 @@ func testClosesExactSpelling(t *testing.T, w *testWallet) {
 	require.Equal(t, "cancelled", r.getObject("/v1/withdrawals/Cancelled")["state"])
 	require.Equal(t, "paid", r.awaitOutcome(http.MethodPut, "rest", w.buildBody("kestrel", "kestrel", 40)))
 	w.requireReceived(100)
+
+	// A statement shows only their fees.
+	statement := r.getObject("/v1/accounts/" + protocol.FormatAddress("kestrel", w.key.Address()) + "/statement?first_height=1")
+	var payments []string
+	balance := 0
+	for _, entry := range statement["rows"].([]any) {
+		row := entry.(jsonObject)
+		change, err := strconv.Atoi(row["change"].(string))
+		require.NoError(t, err)
+		if balance += change; row["kind"] != "fee" {
+			payments = append(payments, fmt.Sprint(row["kind"], " ", change))
+		}
+	}
+	require.Equal(t, []string{"deposit 100000", "withdrawal -60", "withdrawal -40"}, payments)
+	require.Equal(t, jsonObject{"uusd": strconv.Itoa(balance)}, statement["closing"])
 }
 
 // The SDK's transfer uses only the exact spelling, so its refund leaves the normalized one open.

@@ -8,14 +8,20 @@ import (
 	"io"
 	"math"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/custody/httpapi"
+	"github.com/proofrelay/proofrelay/internal/sdk/paytext"
+	"github.com/proofrelay/proofrelay/internal/statement"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
 const maxConcurrentStatements = 8
+
+// TermMemoPrefix starts the memo of a term, which withdrawals/lease.go describes.
+const TermMemoPrefix = "custody term of "
 
 // statementHead has the fields that precede the rows.
 type statementHead struct {
@@ -59,6 +65,12 @@ func parseRange(request *http.Request) (result client.StatementRequest, _ error)
 	return result, nil
 }
 
+// isAuxiliarySend reports whether row is one side of a claim or a term of address. Both sides cancel out, and the fee has its own row.
+func isAuxiliarySend(row *client.StatementRow, address string) bool {
+	return row.Counterparty == address && row.Kind != statement.KindFee.String() &&
+		(strings.HasPrefix(row.Memo, paytext.ClaimMemoPrefix) || strings.HasPrefix(row.Memo, TermMemoPrefix))
+}
+
 // writeStatement streams one JSON object, so that a statement of any length needs the memory of one page.
 func (r *routes) writeStatement(request *http.Request, output io.Writer) error {
 	ledger, address, accountErr := r.parseAccount(request)
@@ -92,6 +104,9 @@ func (r *routes) writeStatement(request *http.Request, output io.Writer) error {
 	for row, err := range statement.Rows(request.Context()) {
 		if err != nil {
 			return err
+		}
+		if isAuxiliarySend(&row, head.Address) {
+			continue
 		}
 		fmt.Fprint(output, separator)
 		separator = ","

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/custody/accounts"
 	"github.com/proofrelay/proofrelay/internal/custody/database"
 	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/internal/sdk/txbuild"
@@ -32,7 +33,7 @@ import (
 const (
 	// termIDFormat has a control character, so that no request can name it.
 	termIDFormat   = "custody\x00term %d"
-	termMemoFormat = "custody term of %s with validity %d and wait %d"
+	termMemoFormat = accounts.TermMemoPrefix + "%s with validity %d and wait %d"
 	holderLength   = 24
 	// minTenureBlocks lets a holder read the day's payments, and pay, before a displaced one takes the next term.
 	minTenureBlocks = 8

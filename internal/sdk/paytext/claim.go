@@ -11,9 +11,9 @@ import (
 // With its use on the second ledger, payout of release 0.4.0 selected that ledger too, and refuses to pay from the first by default.
 const HomeIdentifier = "proofrelay/payout/DEFAULT-LEDGER"
 
-// A claim is a send of ClaimAmount from an account to itself. It is no cancel, because programs of release 0.4.0 would report
-// a cancel as proof that nothing was paid.
-const claimMemoPrefix = "proofrelay/claim/v1/"
+// ClaimMemoPrefix starts the memo of a claim, which is a send of ClaimAmount from an account to itself. A claim is no cancel,
+// because programs of release 0.4.0 would report a cancel as proof that nothing was paid.
+const ClaimMemoPrefix = "proofrelay/claim/v1/"
 
 // ClaimAmount is the amount of every claim, in base units of any denom.
 var ClaimAmount = protocol.NewAmount(1)
@@ -26,12 +26,12 @@ type Slot struct {
 
 // FormatClaimMemo returns the memo of a claim that names target.
 func FormatClaimMemo(target Slot) string {
-	return claimMemoPrefix + target.LedgerID + "/" + target.PaymentID.String()
+	return ClaimMemoPrefix + target.LedgerID + "/" + target.PaymentID.String()
 }
 
 // parseClaim returns the slot that a send names, if that is a claim.
 func parseClaim(sender, receiver protocol.Address, amount protocol.Amount, memo string) (target Slot, isClaim bool) {
-	suffix, hasPrefix := strings.CutPrefix(memo, claimMemoPrefix)
+	suffix, hasPrefix := strings.CutPrefix(memo, ClaimMemoPrefix)
 	if !hasPrefix || sender != receiver || amount != ClaimAmount {
 		return Slot{}, false
 	}
