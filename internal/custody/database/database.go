@@ -3,10 +3,10 @@
 // Each query is written once, in the subset that both understand: parameters $1, $2 and so on, the types TEXT, BIGINT,
 // BYTEA and BOOLEAN, ON CONFLICT and RETURNING. A TEXT value must be UTF-8 without a zero byte.
 //
-// The only unit of work is a Batch, which is one transaction and one round trip. There are no interactive transactions,
-// so PostgreSQL never holds a lock while it waits for a replica's next decision. Conditions therefore belong in the
-// statements. Write runs at the isolation level READ COMMITTED, so a batch that must exclude others first updates a row
-// that they also update.
+// The only unit of work is a Batch, which is one transaction and, unless it is large, one round trip. There are no interactive
+// transactions, so PostgreSQL never holds a lock while it waits for a replica's next decision. Conditions therefore
+// belong in the statements. Write runs at the isolation level READ COMMITTED, so a batch that must exclude others
+// first updates a row that they also update.
 package database
 
 import (
@@ -52,7 +52,7 @@ type Batch struct {
 func (b *Batch) Exec(query string, arguments ...any) { b.Query(nil, query, arguments...) }
 
 // Query adds a statement whose rows are passed to visit. They take effect only if the whole batch succeeds. visit must not
-// use the database, and its error does not undo a Write.
+// use the database, and its error may not undo a Write.
 func (b *Batch) Query(visit func(Row) error, query string, arguments ...any) {
 	b.statements = append(b.statements, statement{query, arguments, visit})
 }

@@ -1,8 +1,16 @@
 package database_test
 
 import (
+	"database/sql"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -91,6 +99,57 @@ func TestFrozenClientLosesItsLocks(t *testing.T) {
 	require.NoError(t, err)
 	require.ErrorIs(t, write.Wait(), database.ErrUnavailable)
 	require.Equal(t, "10\n", server.RunSQL(`SELECT value FROM counters`))
+}
+
+// The batch is far larger than the socket's buffers, and the server needs 12 s for it, which exceeds the timeout for its silence.
+func TestLargeBatchOutlastsTheTimeoutAndStaysAtomic(t *testing.T) {
+	t.Parallel()
+	const stepCount, rowsPerStep = 24, 10_000
+	server := custodytest.StartPostgres(t)
+	server.RunSQL(`CREATE TABLE items (id BIGINT, data TEXT NOT NULL)`)
+	db := custodytest.OpenDatabase(t, server.URL)
+	insertItems, items := database.List{Query: `INSERT INTO items VALUES ...`, Item: "(?, ?)"}, slices.Repeat([]any{1, strings.Repeat("x", 100)}, rowsPerStep)
+	var slow, refused database.Batch
+	for range stepCount {
+		slow.QueryList(nil, insertItems, items)
+		slow.Exec(`SELECT pg_sleep(0.5)`)
+	}
+	require.NoError(t, db.Write(t.Context(), &slow))
+	refused.QueryList(nil, insertItems, slices.Concat(items, []any{1, nil}, items))
+	require.ErrorIs(t, db.Write(t.Context(), &refused), database.ErrConstraint)
+	require.Equal(t, fmt.Sprintln(stepCount*rowsPerStep), server.RunSQL(`SELECT count(*) FROM items`))
+}
+
+// The command .backup of the sqlite3 shell is no statement. It starts again after each write, and the service writes four times a second.
+func TestDocumentedBackupCopiesOneSnapshotDuringWrites(t *testing.T) {
+	manual, err := os.ReadFile("../../../docs/custody.md")
+	require.NoError(t, err)
+	command := regexp.MustCompile(`sqlite3 custody.db "([^"]*)"`).FindSubmatch(manual)
+	require.NotNil(t, command)
+	sourcePath, backupPath := filepath.Join(t.TempDir(), "custody.db"), filepath.Join(t.TempDir(), "backup.db")
+	schema := database.Schema{Name: "test", Migrations: [][]string{{
+		`CREATE TABLE items AS WITH RECURSIVE ids (id) AS (VALUES (1) UNION ALL SELECT id + 1 FROM ids LIMIT 2000) SELECT 0 AS version, zeroblob(2000) FROM ids`,
+	}}}
+	db := custodytest.OpenDatabase(t, sourcePath, schema)
+	var backup errgroup.Group
+	var isDone atomic.Bool
+	backup.Go(func() error {
+		defer isDone.Store(true)
+		shell, err := sql.Open("sqlite", sourcePath)
+		if err != nil {
+			return err
+		}
+		_, err = shell.Exec(strings.Replace(string(command[1]), "FILE", backupPath, 1))
+		return errors.Join(err, shell.Close())
+	})
+	for !isDone.Load() {
+		require.NoError(t, db.Exec(t.Context(), `UPDATE items SET version = version + 1 WHERE rowid IN (1, 2000)`))
+	}
+	require.NoError(t, backup.Wait())
+	var rowCount, difference int
+	require.NoError(t, custodytest.OpenDatabase(t, backupPath, schema).Query(t.Context(), database.ScanInto(&rowCount, &difference),
+		`SELECT count(*), sum(version) - 2 * max(version) FROM items`))
+	require.Equal(t, []int{2000, 0}, []int{rowCount, difference})
 }
 
 func TestPostgresURLVerifiesRemoteServersAndRefusesPasswords(t *testing.T) {

@@ -21,9 +21,12 @@ import (
 )
 
 const (
-	// postgresTimeout bounds the wait for a batch's first result and for each later row, so that the pool leaves a
-	// server that has stopped without closing its connections.
-	postgresTimeout        = 10 * time.Second
+	// postgresTimeout bounds the wait for each result and each row, so that the pool leaves a server that has stopped
+	// without closing its connections.
+	postgresTimeout = 10 * time.Second
+	// pgx sends a whole pipeline before it reads a result, so postgresTimeout must cover all of its work. A pipeline therefore ends
+	// with the statement at which it reaches pipelineArgumentCount arguments, which is about a thousand rows.
+	pipelineArgumentCount  = 16_384
 	postgresConnectTimeout = 2 * time.Second
 	// stallCheckInterval is how often a write that is still running looks for a stalled session.
 	stallCheckInterval  = 1500 * time.Millisecond
@@ -136,7 +139,7 @@ func (d *postgresDriver) runBatch(parent context.Context, source *Batch, isWrite
 	defer cancel()
 	timer := time.AfterFunc(postgresTimeout, cancel)
 	defer timer.Stop()
-	var batch pgx.Batch
+	batch := new(pgx.Batch)
 	if isWrite {
 		batch.Queue("BEGIN ISOLATION LEVEL READ COMMITTED")
 		// The server keeps its identity when it recovers from the crash of one session, which loses asynchronous commits.
@@ -149,10 +152,16 @@ func (d *postgresDriver) runBatch(parent context.Context, source *Batch, isWrite
 	// this setting gives an unavoidable scan would trigger compilation.
 	batch.Queue(`SELECT set_config('enable_seqscan', 'off', true), set_config('jit', 'off', true)`)
 	if source.Identity != "" {
-		// The COMMIT is sent with this statement, so only an error of the server can prevent it.
+		// The COMMIT may be sent with this statement, so only an error of the server can prevent it.
 		batch.Queue(`SELECT 1 / CAST(`+postgresIdentity+` = $1 AS INTEGER)`, string(source.Identity))
 	}
+	pipelines, argumentCount := []*pgx.Batch{batch}, 0
 	for _, s := range source.statements {
+		if argumentCount >= pipelineArgumentCount {
+			batch, argumentCount = new(pgx.Batch), 0
+			pipelines = append(pipelines, batch)
+		}
+		argumentCount += len(s.arguments)
 		batch.Queue(s.query, s.arguments...).Query(func(rows pgx.Rows) error {
 			for timer.Reset(postgresTimeout); s.visit != nil && rows.Next(); timer.Reset(postgresTimeout) {
 				if err := s.visit(rows); err != nil {
@@ -164,8 +173,10 @@ func (d *postgresDriver) runBatch(parent context.Context, source *Batch, isWrite
 		})
 	}
 	batch.Queue("COMMIT")
-	err := d.pool.AcquireFunc(ctx, func(connection *pgxpool.Conn) error {
-		err := connection.SendBatch(ctx, &batch).Close()
+	err := d.pool.AcquireFunc(ctx, func(connection *pgxpool.Conn) (err error) {
+		for index := 0; index < len(pipelines) && err == nil; index++ {
+			err = connection.SendBatch(ctx, pipelines[index]).Close()
+		}
 		if d.isConstraintError(err) {
 			_, _ = connection.Exec(ctx, "ROLLBACK") // Otherwise the pool closes the connection.
 		}
