@@ -43,6 +43,7 @@ func TestServiceWithFaultyEndpoints(t *testing.T) {
 		"a new database pays without earlier blocks":    testPaysWithoutEarlierBlocks,
 		"a gateway that withholds blocks stops no scan": testScansPastWithheldBlocks,
 		"a replica that is cut off gives up its work":   testTakesOverIsolatedReplica,
+		"stored withdrawals answer without a ledger":    testAnswersWithoutOtherLedger,
 		"a window that signing refuses stops the start": testRefusesInvalidWindow,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -197,6 +198,43 @@ func testTakesOverIsolatedReplica(t *testing.T, w *testWallet) {
 	isCutOff.Store(false)
 	require.Eventually(t, func() bool { return isolated.getObject("/v1/status")["ready"] == true }, testTimeout, testPollInterval)
 	w.requireReceived(150_000)
+}
+
+// A payment waits for the other ledger, from which a command may have paid its ID.
+func testAnswersWithoutOtherLedger(t *testing.T, w *testWallet) {
+	var isCutOff atomic.Bool
+	refuseOsprey := func(writer http.ResponseWriter, request *http.Request) bool {
+		if !isCutOff.Load() || !strings.Contains(request.URL.Path, "/osprey/") {
+			return false
+		}
+		writer.WriteHeader(http.StatusBadGateway)
+		return true
+	}
+	config := w.configureFaults("", refuseOsprey, refuseOsprey)
+	r := w.runReplica(config)
+	paid, unfunded := w.buildBody("kestrel", "kestrel", 1), w.buildBody("kestrel", "kestrel", 150_000)
+	require.Equal(t, "paid", r.awaitOutcome(http.MethodPut, "Paid", paid))
+	r.startWithdrawal("unfunded", unfunded)
+	isCutOff.Store(true)
+	requireStatus := func(expected int, method, path, body string) {
+		status, response := r.sendRequest(method, "/v1/withdrawals"+path, body)
+		require.Equal(t, expected, status, "%s %s: %v", method, path, response)
+	}
+	for range 2 {
+		r.awaitField("unfunded", "waiting_reason", "look up the ID")
+		requireStatus(http.StatusOK, http.MethodPut, "/Paid", paid)
+		requireStatus(http.StatusAccepted, http.MethodPut, "/unfunded", unfunded)
+		requireStatus(http.StatusConflict, http.MethodDelete, "/Paid", "")
+		for _, path := range []string{"", "/Paid", "/unfunded", "/Paid/proof"} {
+			requireStatus(http.StatusOK, http.MethodGet, path, "")
+		}
+		r.stop()
+		r = w.runReplica(config)
+	}
+	w.addFunds(w.network.Kestrel, "uusd", 1_000_000)
+	isCutOff.Store(false)
+	require.Equal(t, "paid", r.awaitOutcome(http.MethodPut, "unfunded", unfunded))
+	w.requireReceived(150_001)
 }
 
 func testRefusesInvalidWindow(t *testing.T, w *testWallet) {

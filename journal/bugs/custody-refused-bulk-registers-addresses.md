@@ -1,6 +1,6 @@
 # A bulk registration could answer 409 after it had written
 
-**Found by.** A reviewer (a model), by reading.
+**Found by.** A reviewer (a model), by reading, and then an independent tester (a model). Only the name of the latter find was kept.
 
 **Symptom.** Concurrent requests asked for one address with different customers. The losers got status 409, but their other entries were stored.
 
