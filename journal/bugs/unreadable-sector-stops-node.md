@@ -6,8 +6,9 @@
 
 **Cause.** Only a failed checksum counted as damage.
 
-**Fix.** `EIO` in a read of a block or a commit counts as damage. The block becomes a gap, and its repair writes a new file. A failed write or sync still stops the node.
+**Fix.** A block or a commit whose read gives `EIO` becomes a gap in memory, and its repair writes a new file. A failed write or sync still stops the node.
+The first fix removed such a block like a damaged one, which [lost data](transient-read-error-deletes-last-copy.md).
 
 **Test.** `TestUnreadableSectorBecomesAGapThatFillCloses`.
 
-**Cost.** A disk that fails two reads of a block and then recovers costs a download. An unreadable sector in a hashes file still stops the node, until the operator deletes that file.
+**Cost.** A read error that ends can cost a download. An unreadable sector in a hashes file or in a segment's offset table still stops the node, until the operator moves that file aside.

@@ -71,7 +71,7 @@ func (s *Store) RunScrub(ctx context.Context, report func(damaged eventlog.Range
 	}
 	var hashes hashScrub
 	for pause := minScrubPause; poll.Sleep(ctx, pause) == nil; {
-		if err := s.scrubHashes(ctx, &hashes); err != nil && !errors.Is(err, syscall.EMFILE) {
+		if err := cmp.Or(s.retryUnreadable(ctx), s.scrubHashes(ctx, &hashes)); err != nil && ctx.Err() == nil && !errors.Is(err, syscall.EMFILE) {
 			return err
 		}
 		stored := s.GetRanges()
@@ -119,11 +119,14 @@ func (s *Store) removeUnreadable(ctx context.Context, series *series, height uin
 		defer series.mutex.Unlock()
 		delete(series.suspects, segment.First)
 	}()
+	var unreadable eventlog.Ranges
 	for height := segment.First; height <= segment.Last; height++ {
 		if ctx.Err() != nil {
 			return nil, context.Cause(ctx)
 		}
-		if _, err := series.readEvents(height); errors.Is(err, ErrDamaged) {
+		if _, err := series.readEvents(height); errors.Is(err, errUnreadable) {
+			unreadable = unreadable.Union(eventlog.HeightRange{First: height, Last: height})
+		} else if errors.Is(err, ErrDamaged) {
 			damaged = damaged.Union(eventlog.HeightRange{First: height, Last: height})
 		} else if err != nil && !errors.Is(err, ErrNotStored) {
 			return nil, err
@@ -131,9 +134,13 @@ func (s *Store) removeUnreadable(ctx context.Context, series *series, height uin
 	}
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	if damaged = damaged.Overlap(series.ranges); len(damaged) == 0 {
+	damaged, unreadable = damaged.Overlap(series.ranges), series.setUnreadable(segment, unreadable)
+	if len(damaged) == 0 && len(unreadable) == 0 {
 		return nil, nil
 	}
 	defer s.heads.Clear() // Another release may compress the replacement differently.
-	return damaged, cmp.Or(series.removeRecords(damaged), s.syncFiles())
+	if len(damaged) == 0 {
+		return unreadable, nil
+	}
+	return damaged.Merge(unreadable), cmp.Or(series.removeRecords(damaged), s.syncFiles())
 }

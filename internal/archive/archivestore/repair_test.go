@@ -56,7 +56,7 @@ func TestLostManifestMakesNoStartReadEveryBlock(t *testing.T) {
 }
 
 func TestUnreadableSectorBecomesAGapThatFillCloses(t *testing.T) {
-	const height = 70
+	const height, laterHeight = 70, 90
 	reference := appendBlocks(t, openStore(t, vfs.NewMem()), blocks)
 	table, err := layout.DecodeTable(readFile(t, reference, segmentName), height)
 	require.NoError(t, err)
@@ -64,7 +64,8 @@ func TestUnreadableSectorBecomesAGapThatFillCloses(t *testing.T) {
 	require.NoError(t, appendBlocks(t, openStore(t, memory), blocks).Close())
 	injector := &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		isInSegment := strings.Contains(operation.Path, layout.Blocks.FormatSegmentName(height, ""))
-		if operation.Kind == errorfs.OpFileReadAt && isInSegment && operation.Offset == table.GetExtent(height).Offset {
+		isInSector := operation.Offset == table.GetExtent(height).Offset || operation.Offset == table.GetExtent(laterHeight).Offset
+		if operation.Kind == errorfs.OpFileReadAt && isInSegment && isInSector {
 			return syscall.EIO
 		}
 		return nil
@@ -75,7 +76,13 @@ func TestUnreadableSectorBecomesAGapThatFillCloses(t *testing.T) {
 	require.ErrorIs(t, err, archivestore.ErrDamaged)
 	damaged, err := store.RemoveDamaged()
 	require.NoError(t, err)
-	require.Equal(t, eventlog.Ranges{{First: height, Last: height}}, damaged)
+	require.Equal(t, eventlog.Ranges{{First: height, Last: height}, {First: laterHeight, Last: laterHeight}}, damaged)
+	// A restart between the two repairs forgets that the later block is unreadable.
+	require.NoError(t, appendBlocks(t, store, blocks[height-1:height]).Close())
+	store = openStore(t, errorfs.Wrap(memory, injector))
+	damaged, err = store.RemoveDamaged()
+	require.NoError(t, err)
+	require.Equal(t, eventlog.Ranges{{First: laterHeight, Last: laterHeight}}, damaged)
 	require.NoError(t, store.Fill(t.Context(), newReader(reference), chain.Anchor, allHeights))
 	injector.Off() // The complete segment is a new file.
 	requireComplete(t, store, reference)
@@ -102,5 +109,32 @@ func TestStoreSealRepairsATreeThatIsDamagedLater(t *testing.T) {
 		time.Sleep(time.Minute)
 		require.NoError(t, store.StoreSeal(t.Context(), newReader(), upgraded.Anchor))
 		require.True(t, archive.HasIntactSeal(t.Context(), store, upgraded.Anchor.Seal))
+	})
+}
+
+func TestReadErrorThatEndsCostsNoBlock(t *testing.T) {
+	reference := appendBlocks(t, openStore(t, vfs.NewMem()), blocks)
+	synctest.Test(t, func(t *testing.T) {
+		memory := vfs.NewMem()
+		injector := &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileReadAt && strings.Contains(operation.Path, string(layout.Blocks)) {
+				return syscall.EIO
+			}
+			return nil
+		})}
+		store := appendBlocks(t, openStore(t, errorfs.Wrap(memory, injector)), blocks)
+		injector.On()
+		for _, height := range []uint64{1, blockCount} {
+			_, err := store.CheckSegment(t.Context(), height)
+			require.NoError(t, err)
+		}
+		require.Empty(t, store.GetRanges())
+		require.NoError(t, store.Sync())
+		injector.Off()
+		requireComplete(t, openStore(t, memory), reference)
+
+		go func() { _ = store.RunScrub(t.Context(), func(eventlog.Ranges) {}) }()
+		time.Sleep(15 * time.Second)
+		requireComplete(t, store, reference)
 	})
 }

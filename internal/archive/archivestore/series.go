@@ -11,7 +11,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -34,6 +33,8 @@ type series struct {
 	// Store.writeMutex changes ranges or partials, so it reads them without mutex.
 	mutex  sync.RWMutex
 	ranges eventlog.Ranges
+	// unreadable has the heights whose reads give EIO. getRanges omits them.
+	unreadable eventlog.Ranges
 	// partials has the partial segments by first height. Every other segment with a height in ranges is sealed.
 	partials map[uint64]*partialSegment
 	// suspects has the first heights of the segments in which a read has failed.
@@ -153,16 +154,25 @@ func (s *series) retireFile(name string, firstHeight uint64) error {
 func (s *series) getRanges() eventlog.Ranges {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return s.ranges
+	readable := s.ranges
+	for _, heights := range s.unreadable {
+		readable = readable.Subtract(heights)
+	}
+	return readable
 }
 
-// appendRecord stores record, unless the series has height.
+// appendRecord stores record, unless the series has a readable one for height.
 func (s *series) appendRecord(height uint64, record layout.Record) error {
 	firstHeight := layout.GetSegmentHeights(height).First
-	partial := s.partials[firstHeight]
-	if s.ranges.Contains(height) {
-		return s.sealIfComplete(partial) // An earlier attempt may have failed.
+	if s.getRanges().Contains(height) {
+		return s.sealIfComplete(s.partials[firstHeight]) // An earlier attempt may have failed.
 	}
+	if s.ranges.Contains(height) {
+		if err := s.unsealSegment(firstHeight, nil); err != nil {
+			return err
+		}
+	}
+	partial := s.partials[firstHeight]
 	if partial == nil {
 		partial = &partialSegment{table: layout.Table{FirstHeight: firstHeight}, size: layout.TableSize}
 	}
@@ -187,6 +197,7 @@ func (s *series) writeRecord(partial *partialSegment, height uint64, record layo
 	partial.size, partial.isDirty = extent.GetEnd(), true
 	s.partials[firstHeight] = partial
 	s.ranges = s.ranges.Union(eventlog.HeightRange{First: height, Last: height})
+	s.unreadable = s.unreadable.Subtract(eventlog.HeightRange{First: height, Last: height})
 	s.mutex.Unlock()
 	return s.sealIfComplete(partial)
 }
@@ -210,6 +221,9 @@ func (s *series) syncTables() error {
 // sealIfComplete seals partial, which may be nil, if it has every block.
 func (s *series) sealIfComplete(partial *partialSegment) error {
 	if partial == nil || slices.ContainsFunc(partial.table.Extents[:], func(extent layout.Extent) bool { return !extent.IsPresent() }) {
+		return nil
+	}
+	if len(s.getUnreadable().Intersect(layout.GetSegmentHeights(partial.table.FirstHeight))) > 0 {
 		return nil
 	}
 	if err := s.syncTables(); err != nil {
@@ -239,12 +253,15 @@ func (s *series) sealIfComplete(partial *partialSegment) error {
 	for index, extent := range partial.table.Extents {
 		ordered.Extents[index].Offset = size
 		size += extent.GetSize()
-		parts = append(parts, io.NewSectionReader(file, extent.Offset, extent.GetSize()))
+		parts = append(parts, io.NewSectionReader(unreadableFile{file}, extent.Offset, extent.GetSize()))
 	}
 	finish := func() error { return s.files.rename(partialName, sealedName) }
 	if ordered != partial.table || size != info.Size() {
 		parts[0] = bytes.NewReader(ordered.Encode())
-		if err := s.files.replaceFile(sealedName, io.MultiReader(parts...)); err != nil {
+		if err := s.files.replaceFile(sealedName, io.MultiReader(parts...)); errors.Is(err, errUnreadable) {
+			s.addSuspect(partial.table.FirstHeight)
+			return nil
+		} else if err != nil {
 			return err
 		}
 		finish = func() error { return s.files.remove(partialName) }
@@ -311,7 +328,7 @@ func (s *series) openRecord(height uint64) (file vfs.File, extent layout.Extent,
 		return file, partial.table.GetExtent(height), nil
 	}
 	var table *layout.Table
-	encoded, err := archive.ReadFileRange(file, 0, layout.TableSize)
+	encoded, err := archive.ReadFileRange(unreadableFile{file}, 0, layout.TableSize)
 	if err == nil {
 		table, err = layout.DecodeTable(encoded, height)
 	}
@@ -326,11 +343,9 @@ func (s *series) readRecord(height uint64, read func(io.ReaderAt, layout.Extent)
 	file, extent, err := s.openRecord(height)
 	if err == nil {
 		defer file.Close()
-		err = read(file, extent)
+		err = read(unreadableFile{file}, extent)
 	}
-	if errors.Is(err, syscall.EIO) { // An unreadable sector. The repair writes a new file, so a failed disk still stops the node.
-		err = fmt.Errorf("%w: %s", ErrDamaged, err.Error())
-	} else if !errors.Is(err, ErrDamaged) {
+	if !errors.Is(err, ErrDamaged) {
 		return err
 	}
 	s.addSuspect(height)
@@ -351,14 +366,15 @@ func (s *series) removeRecords(heights eventlog.Ranges) error {
 	if err := s.files.syncAll(); err != nil {
 		return err
 	}
-	if err := s.unsealSegment(heights); err != nil {
+	if err := s.unsealSegment(heights[0].First, heights); err != nil {
 		return err
 	}
 	return s.syncTables()
 }
 
-func (s *series) unsealSegment(removed eventlog.Ranges) (err error) {
-	segment := layout.GetSegmentHeights(removed[0].First)
+// unsealSegment makes the segment that holds height partial, without the heights of removed.
+func (s *series) unsealSegment(height uint64, removed eventlog.Ranges) (err error) {
+	segment := layout.GetSegmentHeights(height)
 	firstHeight := segment.First
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

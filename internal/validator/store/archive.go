@@ -100,8 +100,9 @@ func (s *Store) FillFromArchives(ctx context.Context, reader *archive.Reader, an
 // FindUncopiedSegment returns the stored heights of the oldest segment that the retention would delete once ConfirmCopy is
 // called with endHeight, the height after it. isFound is false if there is none.
 func (s *Store) FindUncopiedSegment() (heights eventlog.Ranges, endHeight uint64, isFound bool) {
-	// The retention also deletes blocks that are not served: those without a commit, and restored files of pruned heights.
-	uncopied := s.GetHistoryRanges().Merge(s.archive.GetRanges()).Intersect(eventlog.HeightRange{First: s.uncopiedHeight.Load(), Last: math.MaxUint64})
+	// The retention also deletes blocks that are not served: unreadable ones, those without a commit, and restored files of pruned heights.
+	stored := s.archive.GetUnreadableRanges().Merge(s.archive.GetRanges())
+	uncopied := s.GetHistoryRanges().Merge(stored).Intersect(eventlog.HeightRange{First: s.uncopiedHeight.Load(), Last: math.MaxUint64})
 	if len(uncopied) == 0 {
 		return nil, 0, false
 	}
