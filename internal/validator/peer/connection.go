@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -39,6 +40,8 @@ type connection struct {
 
 	outboundRequests *semaphore.Weighted
 	inboundRequests  errgroup.Group
+	// responseByteCount counts the payload bytes of responses as they arrive, before their frame is complete.
+	responseByteCount atomic.Uint64
 
 	mutex         sync.Mutex
 	lastRequestID uint64
@@ -111,7 +114,7 @@ func (c *connection) writeFrames() error {
 
 func (c *connection) readFrames() error {
 	for {
-		incoming, err := readFrame(idleTimeoutReader{c.conn})
+		incoming, err := readFrame(idleTimeoutReader{c.conn}, &c.responseByteCount)
 		if err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"sync/atomic"
 )
 
 type frameKind uint8
@@ -83,8 +84,9 @@ func writeFrame(writer io.Writer, outgoing frame) error {
 	return err
 }
 
-// readFrame checks the declared length against the type's limit before it allocates the payload.
-func readFrame(reader io.Reader) (frame, error) {
+// readFrame checks the declared length against the type's limit before it allocates the payload. It adds the
+// bytes of a response to responseByteCount as they arrive.
+func readFrame(reader io.Reader, responseByteCount *atomic.Uint64) (frame, error) {
 	var header [frameHeaderBytes]byte
 	if _, err := io.ReadFull(reader, header[:]); err != nil {
 		return frame{}, err
@@ -98,9 +100,23 @@ func readFrame(reader io.Reader) (frame, error) {
 	if err := incoming.checkSize(payloadBytes); err != nil {
 		return frame{}, err
 	}
+	if incoming.kind == kindResponse {
+		reader = countingReader{reader, responseByteCount}
+	}
 	var err error
 	incoming.payload, err = readPayload(reader, payloadBytes)
 	return incoming, err
+}
+
+type countingReader struct {
+	reader    io.Reader
+	byteCount *atomic.Uint64
+}
+
+func (r countingReader) Read(buffer []byte) (int, error) {
+	byteCount, err := r.reader.Read(buffer)
+	r.byteCount.Add(uint64(byteCount))
+	return byteCount, err
 }
 
 // readPayload allocates at most payloadGrowthFactor times the bytes that have arrived, so a declared

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"bytes"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -19,7 +20,7 @@ func FuzzReadFrame(f *testing.F) {
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		var decoded frame
 		var err error
-		alloctest.RequireBounded(t, len(encoded), func() { decoded, err = readFrame(bytes.NewReader(encoded)) })
+		alloctest.RequireBounded(t, len(encoded), func() { decoded, err = readFrame(bytes.NewReader(encoded), new(atomic.Uint64)) })
 		if err != nil {
 			return
 		}
@@ -31,6 +32,6 @@ func FuzzReadFrame(f *testing.F) {
 
 func TestOversizedFrameIsRefusedFromItsHeader(t *testing.T) {
 	header := [frameHeaderBytes]byte{0: byte(kindMessage), 1: byte(TypeBundle), 10: 0x7f}
-	_, err := readFrame(bytes.NewReader(header[:]))
+	_, err := readFrame(bytes.NewReader(header[:]), new(atomic.Uint64))
 	require.ErrorIs(t, err, ErrTooLarge)
 }

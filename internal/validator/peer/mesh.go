@@ -202,6 +202,15 @@ func (m *Mesh) Request(ctx context.Context, to ID, messageType MessageType, payl
 	return connection.sendRequest(ctx, request)
 }
 
+// GetResponseByteCount returns the bytes of responses, also incomplete ones, that have arrived on the connection
+// that carries messageType to the peer from.
+func (m *Mesh) GetResponseByteCount(from ID, messageType MessageType) uint64 {
+	if connection := m.findConnection(from, typeSpecs[messageType].class); connection != nil {
+		return connection.responseByteCount.Load()
+	}
+	return 0
+}
+
 // routeFrame validates outgoing and returns the connection that carries it to the peer.
 func (m *Mesh) routeFrame(to ID, outgoing frame) (*connection, error) {
 	if err := outgoing.checkSize(len(outgoing.payload)); err != nil {

@@ -3,6 +3,7 @@ package peersync
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -17,8 +18,10 @@ import (
 )
 
 const (
-	// paymentTurn is the time after which an attempt ends at the next chunk.
+	// paymentTurn is the time after which an attempt sends no further request.
 	paymentTurn = 2 * time.Second
+	// maxPaymentAttemptDuration limits a peer that keeps sending bytes, and so sets the lowest usable rate of a link.
+	maxPaymentAttemptDuration = requestTimeout << maxTimeoutDoublings
 	// paymentRetryDelay follows a failed attempt.
 	paymentRetryDelay = 200 * time.Millisecond
 	// paymentFailureCost is charged to a peer for a failed attempt, besides its duration.
@@ -70,17 +73,7 @@ func (d *PaymentDownloader) FetchChunks(ctx context.Context, ranges []paymentlog
 	}
 	usage := d.usage[id]
 	startedAt := time.Now()
-	source := Source{Mesh: d.mesh, Peer: id, FailureCount: usage.failureCount}
-	buildRequest := func(index uint64) chunkRequest { return chunkRequest{ranges[index].First, ranges[index].Count} }
-	var failure error
-	for chunk, err := range source.prefetchChunks(ctx, peer.TypePaymentChunk, uint64(len(ranges)), buildRequest) {
-		if failure = err; failure == nil {
-			failure = accept(chunk)
-		}
-		if failure != nil || time.Since(startedAt) > paymentTurn {
-			break
-		}
-	}
+	failure := Source{Mesh: d.mesh, Peer: id, FailureCount: usage.failureCount}.copyPaymentChunks(ctx, ranges, accept)
 	usage.cost += time.Since(startedAt)
 	if failure == nil {
 		d.usage[id] = peerUsage{cost: usage.cost}
@@ -91,6 +84,57 @@ func (d *PaymentDownloader) FetchChunks(ctx context.Context, ranges []paymentlog
 		d.logger.Warn("fetching payment records from a peer failed", "peer", protocol.PublicKey(id), "error", failure)
 	})
 	return poll.Sleep(ctx, paymentRetryDelay)
+}
+
+type chunkResult struct {
+	chunk []byte
+	err   error
+}
+
+// copyPaymentChunks passes the chunks of a prefix of ranges to accept. A peer also sends the response to a canceled
+// request, which would then compete with the next peer's. So it waits for every request that it has sent, and
+// prefetches only after the first chunk has arrived within paymentTurn.
+func (s Source) copyPaymentChunks(ctx context.Context, ranges []paymentlog.Range, accept func(paymentlog.Chunk) error) error {
+	ctx, cancel := context.WithTimeout(ctx, maxPaymentAttemptDuration)
+	defer cancel()
+	var pending []chan chunkResult
+	sendNextRequest := func() {
+		request, result := chunkRequest{ranges[0].First, ranges[0].Count}, make(chan chunkResult, 1)
+		ranges, pending = ranges[1:], append(pending, result)
+		go func() {
+			chunk, err := s.Mesh.Request(ctx, s.Peer, peer.TypePaymentChunk, request.encode())
+			result <- chunkResult{chunk, err}
+		}()
+	}
+	startedAt := time.Now()
+	for sendNextRequest(); len(pending) > 0; {
+		chunk, err := s.waitForPaymentChunk(pending[0])
+		if err == nil {
+			err = accept(chunk)
+		}
+		if err != nil {
+			return err
+		}
+		for pending = pending[1:]; len(ranges) > 0 && len(pending) < prefetchCount && time.Since(startedAt) < paymentTurn; {
+			sendNextRequest()
+		}
+	}
+	return nil
+}
+
+// waitForPaymentChunk fails after a timeout in which no byte of any response has arrived.
+func (s Source) waitForPaymentChunk(result <-chan chunkResult) ([]byte, error) {
+	for {
+		byteCount := s.Mesh.GetResponseByteCount(s.Peer, peer.TypePaymentChunk)
+		select {
+		case response := <-result:
+			return response.chunk, response.err
+		case <-time.After(s.getTimeout()):
+			if s.Mesh.GetResponseByteCount(s.Peer, peer.TypePaymentChunk) == byteCount {
+				return nil, fmt.Errorf("no response for %s: %w", s.getTimeout(), context.DeadlineExceeded)
+			}
+		}
+	}
 }
 
 func (d *PaymentDownloader) selectPeer() (selected peer.ID, isFound bool) {
