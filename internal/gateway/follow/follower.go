@@ -187,7 +187,7 @@ func (f *Follower) advanceHead(ctx context.Context, group *errgroup.Group, endpo
 	setChanges := head.SetChanges
 	blocks, err := f.Source.DownloadFreshBlocks(downloadCtx, endpoint, firstHeight, int(announcedHeight-firstHeight)+1)
 	if err == nil && firstHeight > head.Height+1 {
-		setChanges, err = f.Source.DownloadSetChanges(downloadCtx, blocks[0].Header)
+		setChanges, err = f.Source.DownloadSetChanges(downloadCtx, blocks[0].Header, setChanges)
 	}
 	if err != nil {
 		f.logDownloadFailure(firstHeight, err)

@@ -5,10 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sort"
 
 	"connectrpc.com/connect"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/apiserver/apilimits"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/internal/sdk/remote"
 	"github.com/proofrelay/proofrelay/internal/trust"
@@ -16,25 +19,62 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// DownloadSetChanges returns every header up to tip that changes the validator set. A quorum must list the same
-// blocks, because version 1 has no hash that would reveal an omitted change.
-func (s *Source) DownloadSetChanges(ctx context.Context, tip *lightclient.Header) ([]*Header, error) {
+// setChangesPerStep is the number of changes that a quorum must list within one requestTimeout.
+const setChangesPerStep = apilimits.MaxValidatorSetChangesPerPage
+
+// DownloadSetChanges returns every header up to tip that changes the validator set. known is a prefix of that list, and
+// may be empty. The download continues after known, or after what an earlier call has confirmed, even one that failed.
+func (s *Source) DownloadSetChanges(ctx context.Context, tip *lightclient.Header, known []*Header) ([]*Header, error) {
+	if err := s.setChangeSlot.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.setChangeSlot.Release(1)
+	if len(known) > len(s.setChanges) {
+		s.setChanges = known
+	}
+	changes := s.setChanges[:sort.Search(len(s.setChanges), func(index int) bool { return s.setChanges[index].Height() > tip.Height() })]
+	for {
+		added, err := s.confirmSetChanges(ctx, tip, changes)
+		if err != nil {
+			return nil, err
+		}
+		if changes = append(slices.Clip(changes), added...); len(changes) > len(s.setChanges) {
+			s.setChanges = changes
+		}
+		if len(added) < setChangesPerStep {
+			return changes, nil
+		}
+	}
+}
+
+// confirmSetChanges returns up to setChangesPerStep changes that follow known and are not above tip. A quorum must list
+// the same blocks, because version 1 has no hash that would reveal an omitted change.
+func (s *Source) confirmSetChanges(ctx context.Context, tip *lightclient.Header, known []*Header) ([]*Header, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
+	var knownHeight uint64
+	var knownChainHash protocol.Hash
+	for _, change := range known {
+		knownHeight, knownChainHash = change.Height(), change.ExtendSetChain(knownChainHash)
+	}
 	send := func(ctx context.Context, endpoint *remote.Endpoint) ([]*Header, error) {
-		return s.listSetChanges(ctx, endpoint, tip.Height())
+		return s.listSetChanges(ctx, endpoint, knownHeight, tip.Height())
 	}
 	endpointsByDigest := make(map[protocol.Hash][]*remote.Endpoint)
 	signersByDigest := make(map[protocol.Hash]protocol.ValidatorSet)
 	candidatesByDigest := make(map[protocol.Hash][][]*Header)
 	var lastFailure error
 	for response := range endpoints.AskAll(ctx, s.Endpoints(), send) {
-		var digest, chainHash protocol.Hash
+		var digest protocol.Hash
+		chainHash, expectedChainHash := knownChainHash, tip.Trailer.SetChainHash
 		for _, change := range response.Value {
 			digest = protocol.HashChildren(digest, change.Consensus.ComputeHash())
 			chainHash = change.ExtendSetChain(chainHash)
 		}
-		if response.Err != nil || chainHash != tip.Trailer.SetChainHash {
+		if len(response.Value) == setChangesPerStep {
+			expectedChainHash = response.Value[setChangesPerStep-1].Trailer.SetChainHash
+		}
+		if response.Err != nil || chainHash != expectedChainHash || len(known)+len(response.Value) > trust.MaxSetChanges {
 			lastFailure = cmp.Or(response.Err, lastFailure)
 			continue
 		}
@@ -51,23 +91,26 @@ func (s *Source) DownloadSetChanges(ctx context.Context, tip *lightclient.Header
 			if len(changes) > 0 {
 				changes[0].signers = signersByDigest[digest]
 			}
-			if lastFailure = s.verifyCommits(changes); lastFailure == nil {
+			if lastFailure = s.verifyCommits(known, changes); lastFailure == nil {
 				return changes, nil
 			}
 		}
 	}
 	return nil, errors.Join(
-		fmt.Errorf("too few endpoints agree on the validator set changes up to height %d", tip.Height()), lastFailure)
+		fmt.Errorf("too few endpoints agree on the validator set changes after height %d, up to height %d", knownHeight, tip.Height()), lastFailure)
 }
 
-// verifyCommits checks each of changes against the set that precedes it, because a quorum confirms block hashes but no
-// commit. It fails if neither the network file nor an endpoint has supplied the set that signed the first change.
-func (s *Source) verifyCommits(changes []*Header) error {
+// verifyCommits checks each of changes, which follow known, against the set that precedes it, because a quorum confirms
+// block hashes but no commit. It fails if neither the network file nor an endpoint has supplied the set that signed the
+// ledger's first change.
+func (s *Source) verifyCommits(known, changes []*Header) error {
 	if len(changes) == 0 {
 		return nil
 	}
-	signers := s.FindSigners(changes[:1], changes[0].ValidatorsHash())
-	if signers == nil {
+	var signers protocol.ValidatorSet
+	if len(known) > 0 {
+		signers = known[len(known)-1].NextValidators
+	} else if signers = s.FindSigners(changes[:1], changes[0].ValidatorsHash()); signers == nil {
 		return fmt.Errorf("no endpoint supplies validator set %s, which signed the set change of height %d",
 			changes[0].ValidatorsHash(), changes[0].Height())
 	}
@@ -80,15 +123,16 @@ func (s *Source) verifyCommits(changes []*Header) error {
 	return nil
 }
 
+// listSetChanges returns the first setChangesPerStep changes that endpoint lists above afterHeight, up to lastHeight.
 func (s *Source) listSetChanges(
 	ctx context.Context,
 	endpoint *remote.Endpoint,
-	lastHeight uint64,
+	afterHeight, lastHeight uint64,
 ) (changes []*Header, err error) {
 	if err := waitForEndpoint(ctx, endpoint, lastHeight); err != nil {
 		return nil, err
 	}
-	for afterHeight := uint64(0); ; {
+	for {
 		query := &proofrelayv1.ListValidatorSetChangesRequest{AfterHeight: afterHeight}
 		page, err := unwrapResponse(endpoint.Service.ListValidatorSetChanges(ctx, connect.NewRequest(query)))
 		if err != nil || len(page.GetHeaders()) == 0 {
@@ -99,23 +143,20 @@ func (s *Source) listSetChanges(
 			if err != nil || change.Height() > lastHeight {
 				return changes, err
 			}
-			if change.Height() <= afterHeight || len(changes) == trust.MaxSetChanges {
-				return nil, fmt.Errorf(
-					"set change %d has height %d, expected one above %d",
-					len(changes),
-					change.Height(),
-					afterHeight,
-				)
+			if change.Height() <= afterHeight {
+				return nil, fmt.Errorf("set change has height %d, expected one above %d", change.Height(), afterHeight)
 			}
-			afterHeight = change.Height()
 			header := &Header{Header: change, Encoded: encoded}
-			if len(changes) == 0 {
+			if afterHeight == 0 {
 				signers := protocol.NewReader(page.GetGenesisValidators()).ReadValidatorSet("genesis_validators")
 				if signers.Validate() == nil && lightclient.HashValidators(signers) == change.ValidatorsHash() {
 					header.signers = signers
 				}
 			}
-			changes = append(changes, header)
+			afterHeight = change.Height()
+			if changes = append(changes, header); len(changes) == setChangesPerStep {
+				return changes, nil
+			}
 		}
 	}
 }

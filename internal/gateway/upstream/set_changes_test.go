@@ -2,8 +2,10 @@ package upstream
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -93,7 +95,7 @@ func TestSetChangesOfRetiredSetsNeedNoRetainedBlock(t *testing.T) {
 	}
 	source := openSource(t, pair, prunedValidator{ledger: kestrel})
 
-	changes, err := source.DownloadSetChanges(t.Context(), kestrel.GetBlock(kestrel.Height()).Header)
+	changes, err := source.DownloadSetChanges(t.Context(), kestrel.GetBlock(kestrel.Height()).Header, nil)
 	require.NoError(t, err)
 	require.Len(t, changes, 2)
 }
@@ -141,7 +143,7 @@ func TestSetChangesBeforeTheNetworkFilesSetHaveValidCommits(t *testing.T) {
 		unimplemented := proofrelayv1connect.UnimplementedLedgerServiceHandler{}
 		source := openSourceWithValidators(t, pair, kestrel.DeriveValidators(8, 4), honest, lying, unimplemented, unimplemented)
 
-		changes, err := source.DownloadSetChanges(t.Context(), kestrel.GetBlock(kestrel.Height()).Header)
+		changes, err := source.DownloadSetChanges(t.Context(), kestrel.GetBlock(kestrel.Height()).Header, nil)
 		require.NoError(t, err)
 		require.Len(t, changes, 2)
 		for _, change := range changes {
@@ -159,6 +161,55 @@ func TestFirstSetChangeIsRefusedWithoutTheGenesisSet(t *testing.T) {
 	validator := prunedValidator{ledger: kestrel}
 	source := openSourceWithValidators(t, pair, laterSet, validator, validator, validator, validator)
 
-	_, err := source.DownloadSetChanges(t.Context(), kestrel.GetBlock(kestrel.Height()).Header)
+	_, err := source.DownloadSetChanges(t.Context(), kestrel.GetBlock(kestrel.Height()).Header, nil)
 	require.ErrorContains(t, err, "no endpoint supplies validator set")
+}
+
+// pagingValidator lists 50 changes per page, and fails once it has listed remainingCount changes.
+type pagingValidator struct {
+	prunedValidator
+	remainingCount *atomic.Int64
+}
+
+func (v pagingValidator) ListValidatorSetChanges(
+	ctx context.Context, request *connect.Request[proofrelayv1.ListValidatorSetChangesRequest],
+) (*connect.Response[proofrelayv1.ListValidatorSetChangesResponse], error) {
+	response, _ := v.prunedValidator.ListValidatorSetChanges(ctx, request)
+	response.Msg.Headers = response.Msg.Headers[:min(len(response.Msg.Headers), 50)]
+	if v.remainingCount.Add(-int64(len(response.Msg.Headers))) < 0 {
+		return nil, connect.NewError(connect.CodeInternal, errors.New("remainingCount is exhausted"))
+	}
+	return response, nil
+}
+
+func TestSetChangeDownloadKeepsItsProgress(t *testing.T) {
+	const changeCount = 3 * setChangesPerStep
+	pair := ledgertest.NewPair(t, ledgertest.Options{})
+	kestrel := pair.Kestrel
+	for index := range changeCount {
+		kestrel.CommitGovernance(protocol.Governance{Action: protocol.ActionUpdateValidators, Validators: kestrel.DeriveValidators(index+1, 4)})
+		kestrel.CommitEmptyBlocks(2)
+	}
+	tip := kestrel.GetBlock(kestrel.Height()).Header
+	validator := pagingValidator{prunedValidator{ledger: kestrel}, new(atomic.Int64)}
+	source := openSourceWithValidators(t, pair, nil, validator)
+
+	// No call can list all changes.
+	var changes []*Header
+	for attempt := 0; changes == nil; attempt++ {
+		require.Less(t, attempt, 3)
+		validator.remainingCount.Store(100)
+		changes, _ = source.DownloadSetChanges(t.Context(), tip, nil)
+	}
+	require.Len(t, changes, changeCount)
+
+	validator.remainingCount.Store(100)
+	earlier, err := source.DownloadSetChanges(t.Context(), kestrel.GetBlock(changes[9].Height()).Header, nil)
+	require.NoError(t, err)
+	require.Equal(t, changes[:10], earlier)
+
+	validator.remainingCount.Store(0)
+	repeated, err := openSourceWithValidators(t, pair, nil, validator).DownloadSetChanges(t.Context(), tip, changes)
+	require.NoError(t, err)
+	require.Equal(t, changes, repeated)
 }

@@ -43,16 +43,20 @@ type Source struct {
 	requestCounts *prometheus.CounterVec
 	// blockSlot admits one download of a whole block at a time, since its size is known only afterwards.
 	blockSlot *semaphore.Weighted
+	// setChanges is the longest confirmed prefix of the ledger's set changes. setChangeSlot guards it.
+	setChanges    []*Header
+	setChangeSlot *semaphore.Weighted
 }
 
 // NewSource returns a Source that reads from the endpoints of ledger until lifetime ends.
 func NewSource(lifetime context.Context, ledger *chain.Ledger, registerer prometheus.Registerer) *Source {
 	s := &Source{
-		Ledger:    ledger,
-		lifetime:  lifetime,
-		pool:      endpoints.NewPool(ledger.Endpoints(), endpoints.Options[*remote.Endpoint]{StableOrder: true}),
-		shared:    newSharedRequests(),
-		blockSlot: semaphore.NewWeighted(1),
+		Ledger:        ledger,
+		lifetime:      lifetime,
+		pool:          endpoints.NewPool(ledger.Endpoints(), endpoints.Options[*remote.Endpoint]{StableOrder: true}),
+		shared:        newSharedRequests(),
+		blockSlot:     semaphore.NewWeighted(1),
+		setChangeSlot: semaphore.NewWeighted(1),
 		requestCounts: promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{
 			Name: "proofrelay_gateway_upstream_queries_total",
 			Help: "Queries that the gateway sent upstream for its clients, after merging.",
