@@ -43,34 +43,44 @@ type governanceState struct {
 
 // hasEffectOf reports whether the sequence of operation is used, and s is what operation would leave.
 func (s governanceState) hasEffectOf(ctx context.Context, ledger *client.Ledger, operation *protocol.Governance) (bool, error) {
-	hasEffect := s.Sequence > operation.Sequence && s.matchesOperation(ctx, ledger, operation)
-	if !hasEffect || operation.Supply.IsZero() {
-		return hasEffect, nil
+	if s.Sequence <= operation.Sequence {
+		return false, nil
+	}
+	if hasEffect, err := s.matchesOperation(ctx, ledger, operation); !hasEffect || operation.Supply.IsZero() {
+		return hasEffect, err
 	}
 	return hasListedSupply(ctx, ledger, operation, s.Height)
 }
 
-func (s governanceState) matchesOperation(ctx context.Context, ledger *client.Ledger, operation *protocol.Governance) bool {
+// matchesOperation fails if a query that it needs has no answer, which is no evidence against the effect.
+func (s governanceState) matchesOperation(ctx context.Context, ledger *client.Ledger, operation *protocol.Governance) (bool, error) {
 	switch operation.Action {
 	case protocol.ActionUpdateValidators:
-		return slices.Equal(s.Validators, operation.Validators)
+		return slices.Equal(s.Validators, operation.Validators), nil
 	case protocol.ActionRecoverClient:
-		return !s.ClientFrozen && s.summary.ClientHeight >= operation.Height &&
-			s.summary.ClientValidatorsHash == lightclient.HashValidators(operation.Validators) &&
-			(s.summary.ClientHeight == operation.Height || checkClientState(ctx, ledger.Counterparty(), s.summary) == nil)
+		isRecovered := !s.ClientFrozen && s.summary.ClientHeight >= operation.Height &&
+			s.summary.ClientValidatorsHash == lightclient.HashValidators(operation.Validators)
+		if !isRecovered || s.summary.ClientHeight == operation.Height {
+			return isRecovered, nil
+		}
+		err := checkClientState(ctx, ledger.Counterparty(), s.summary)
+		if errors.Is(err, client.ErrUnavailable) {
+			return false, err
+		}
+		return err == nil, ctx.Err()
 	case protocol.ActionFreezeClient:
-		return s.ClientFrozen
+		return s.ClientFrozen, nil
 	case protocol.ActionUpgrade:
 		scheduled := ledgerstatus.ScheduledUpgrade{ScheduledVersion: operation.Version, ScheduledHeight: operation.Height}
-		return s.ProtocolVersion >= operation.Version || s.ScheduledUpgrade == scheduled
+		return s.ProtocolVersion >= operation.Version || s.ScheduledUpgrade == scheduled, nil
 	case protocol.ActionSealHistory:
 		anchor, err := chain.Unwrap(ledger).GetArchiveAnchor(ctx)
-		return err == nil && anchor.Seal == operation.Seal
+		return err == nil && anchor.Seal == operation.Seal, err
 	case protocol.ActionUpdateLimits:
-		return s.Parameters.Limits == operation.Limits
+		return s.Parameters.Limits == operation.Limits, nil
 	default:
 		return slices.ContainsFunc(s.Parameters.Denoms,
-			func(denom protocol.DenomStatus) bool { return denom.DenomParameters == operation.Denom })
+			func(denom protocol.DenomStatus) bool { return denom.DenomParameters == operation.Denom }), nil
 	}
 }
 
