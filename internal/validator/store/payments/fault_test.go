@@ -177,6 +177,22 @@ func TestDamageBeforeAStartIsRepaired(t *testing.T) {
 	})
 }
 
+// The runbook copies single files from a backup, because the backup's last file is shorter than the validator's.
+func TestFileOfAnOlderBackupRepairsTheLogWithoutAPeer(t *testing.T) {
+	backup := createLog(t, mainChain, 3*testSegmentSize+100)
+	names := openLog(t, backup.CrashClone(vfs.CrashCloneCfg{})).listFiles(segmentDirectory)
+	for copiedCount, missingCount := range map[int]int{1: 0, len(names): testSegmentSize} {
+		l := openLog(t, createLog(t, mainChain, damagedLogCount))
+		overwriteFile(t, l.filesystem, names[0], make([]byte, 4096), 0)
+		for _, name := range names[:copiedCount] {
+			require.NoError(t, l.filesystem.Remove(testDirectory+"/"+name))
+			overwriteFile(t, l.filesystem, name, readFile(t, backup, name), 0)
+		}
+		require.NoError(t, l.Recover(t.Context(), mainChain.computeHead(damagedLogCount), l.fetchChunks))
+		require.EqualValues(t, missingCount, l.fetchedCount.Load())
+	}
+}
+
 func TestRecordsOfASnapshotAreNoRepair(t *testing.T) {
 	l := openLog(t, createLog(t, mainChain, 100))
 	require.NoError(t, l.restoreTo(damagedLogCount))
