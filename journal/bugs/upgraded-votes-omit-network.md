@@ -17,3 +17,14 @@
 **Test.** `TestKnownBugUpgradedVoteIsValidOnAnotherNetwork`.
 
 **With protocol version 4.** Nothing was built. That version keeps headers valid as they are, so the signed bytes of a precommit stay, and the first two options fail as before.
+
+## Why no fix is possible within protocol version 4
+
+A vote signs six values: the chain ID, its type, height, round, block ID and timestamp. Versions 1 to 4 fix the chain ID of such a network, and the other ledger's light client executes that rule,
+so a precommit under any other bytes stops the bridge. Those versions also accept every timestamp.
+
+Take a nil vote of a shared key on one network. The key's honest process on the other network can produce the same six values, and Ed25519 is deterministic, so the two votes are the same bytes.
+No receiver can refuse one and accept the other. New processes could avoid each other's timestamps, but a validator of any released version signs every timestamp, and its votes must count.
+
+A fix therefore needs a protocol version that requires the tag, and a CometBFT that checks it inside commits, or a new genesis. The signer cannot prevent the trigger either: two hosts with copies of
+one key share no state. Rotating the shared keys by governance ends the exposure on one network without any of that.
