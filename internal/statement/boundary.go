@@ -14,6 +14,7 @@ import (
 // stall, but the blocks beside it were finalized during it, and nothing records when. The constant phase tells the
 // two apart: a ledger finalizes at most one block per interval, so blocks that are dated closer together than that have
 // wrong dates. A bound within such a jump is therefore rejected, and a bound within a real stall is not.
+// If the clocks stayed wrong for a while, evenly spaced blocks separate the two phases. clock_error.go finds those.
 
 const (
 	// maxDateError is the error of block times that is tolerated, apart from two block intervals.
@@ -32,7 +33,7 @@ type Timeline struct {
 }
 
 // CheckBoundary rejects instant, a time bound, if the block at height, the first that is not dated before it, or its
-// predecessor may have been finalized on the other side of it. Away from a jump, it reads only those two times.
+// predecessor may have been finalized on the other side of it.
 func (t Timeline) CheckBoundary(instant time.Time, height uint64) error {
 	blockTime, err := t.GetTime(height)
 	if err != nil {
@@ -41,8 +42,8 @@ func (t Timeline) CheckBoundary(instant time.Time, height uint64) error {
 	reason := "the next block is dated in the future, at "
 	isUncertain := blocktime.IsAhead(blockTime)
 	if !isUncertain {
-		reason = "the validators' clocks were wrong, and block times jumped to "
-		isUncertain, err = t.isWithinClockJump(instant, height, blockTime)
+		reason = "the validators' clocks were wrong around the next block, which is dated "
+		isUncertain, err = t.isAmongWrongDates(instant, height, blockTime)
 	}
 	if err != nil || !isUncertain {
 		return err
@@ -51,17 +52,29 @@ func (t Timeline) CheckBoundary(instant time.Time, height uint64) error {
 		"selects no certain height, because %s%s; select the range by heights, such as %d", reason, blockTime.UTC().Format(time.RFC3339), height)
 }
 
-func (t Timeline) isWithinClockJump(instant time.Time, height uint64, blockTime time.Time) (_ bool, err error) {
+func (t Timeline) isAmongWrongDates(instant time.Time, height uint64, blockTime time.Time) (_ bool, err error) {
 	previousTime := t.Schedule.GenesisTime
 	if height > 1 {
 		if previousTime, err = t.readTime(height - 1); err != nil || previousTime.IsZero() {
 			return false, err
 		}
 	}
-	jumpDuration := blockTime.Sub(previousTime)
-	if !instant.After(previousTime) || jumpDuration <= t.getTolerance() {
+	if !instant.After(previousTime) || blockTime.IsZero() {
 		return false, nil
 	}
+	if jumpDuration := blockTime.Sub(previousTime); jumpDuration > t.getTolerance() {
+		if isMisdated, err := t.isClockJump(height, jumpDuration); err != nil || isMisdated {
+			return isMisdated, err
+		}
+		if t.isBetweenClockChanges(height-1, previousTime) {
+			return true, nil
+		}
+	}
+	return t.isBetweenClockChanges(height, blockTime), nil
+}
+
+// isClockJump reports whether a constant phase adjoins the jump to the block at height.
+func (t Timeline) isClockJump(height uint64, jumpDuration time.Duration) (bool, error) {
 	// Fewer blocks cannot exceed the tolerance, even if all have one date.
 	minBlockCount := t.Schedule.CountBlocks(t.getTolerance()) + 2
 	if height-1 > minBlockCount {

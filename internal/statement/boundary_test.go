@@ -10,18 +10,20 @@ import (
 )
 
 // clockIncident lasts from start on, for duration. The clocks are wrong by clockError or, if that is 0, the ledger stalls.
-type clockIncident struct{ start, duration, clockError time.Duration }
+// The ledger then stalls for repairDuration.
+type clockIncident struct{ start, duration, clockError, repairDuration time.Duration }
 
 // checkTimeBounds reports the result of CheckBoundary for a bound in each minute of a history with the incident.
 // isCorrect says whether the bound's height separates the blocks by the times at which they were really finalized.
 func (incident clockIncident) checkTimeBounds(t *testing.T, report func(offset time.Duration, isCorrect bool, err error)) {
 	const blockInterval = 2 * time.Second
-	genesisTime := time.Unix(1_000_000, 0)
+	genesisTime := time.Now().Truncate(time.Second).Add(-8 * time.Hour)
 	// Both are indexed by height. Every twentieth slot is missed.
 	realTimes, blockTimes := []time.Time{genesisTime}, []time.Time{genesisTime}
 	for elapsed := blockInterval; elapsed < 8*time.Hour; elapsed += blockInterval {
 		isDuringIncident := elapsed > incident.start && elapsed <= incident.start+incident.duration
-		if elapsed%(20*blockInterval) == 0 || (isDuringIncident && incident.clockError == 0) {
+		isDuringRepair := elapsed > incident.start+incident.duration && elapsed <= incident.start+incident.duration+incident.repairDuration
+		if elapsed%(20*blockInterval) == 0 || isDuringRepair || (isDuringIncident && incident.clockError == 0) {
 			continue
 		}
 		blockTime := genesisTime.Add(elapsed)
@@ -55,6 +57,12 @@ func TestTimeBoundSelectsTheBlocksFinalizedBeforeItOrIsRejected(t *testing.T) {
 		"clocks briefly ahead":      {start: time.Hour, duration: 3 * time.Second, clockError: 3 * time.Hour},
 		"clocks ahead at the start": {duration: 3 * time.Second, clockError: 3 * time.Hour},
 		"clocks behind":             {start: time.Hour, duration: time.Hour, clockError: -3 * time.Hour},
+		"ahead for 10 minutes":      {start: time.Hour, duration: 10 * time.Minute, clockError: time.Hour},
+		"ahead for an hour":         {start: time.Hour, duration: time.Hour, clockError: time.Hour},
+		"ahead for 5 hours":         {start: time.Hour, duration: 5 * time.Hour, clockError: time.Hour},
+		"ahead until now":           {start: time.Hour, duration: 7 * time.Hour, clockError: time.Hour},
+		"ahead from the genesis":    {duration: 2 * time.Hour, clockError: time.Hour},
+		"behind for 4 hours":        {start: 2 * time.Hour, duration: 4 * time.Hour, clockError: -time.Hour},
 	} {
 		t.Run(name, func(t *testing.T) {
 			incident.checkTimeBounds(t, func(offset time.Duration, isCorrect bool, err error) {

@@ -34,5 +34,20 @@ such blocks just before the gap, and at halving distances after it, up to four t
 `TestPeriodOfBlocksDatedByWrongClocksIsRejectedAfterThatDate` (SDK and index) replaces the expected failure. That one asked for a period before the genesis of a ledger with evenly spaced blocks,
 which no reader can tell from a ledger that started later. Corrected clocks leave a jump and then blocks a millisecond apart, as the new fixture has.
 
-**Limit.** While the clocks stay wrong, blocks are evenly spaced, and periods follow the median clock, even after a correction. The same holds if the blocks that show the error are pruned.
-That [stays a known issue](../reclassified-known-issues.md), with `TestKnownBugPeriodOmitsBlocksDatedByWrongClocks`.
+## Clocks that stayed wrong for a while
+
+Their blocks are evenly spaced, so [every bound among them was accepted](../reclassified-known-issues.md#wrong-clocks): 10, 60 and 360 wrong bounds for the three histories there.
+
+**Fix.** Call a block's time less one interval per height its delay. With right clocks the delay never falls. Clocks that are ahead raise it in one jump, and their correction lowers it. Clocks that
+are behind do the same in the other order. `isBetweenClockChanges` samples the delay at doubling distances on both sides of a bound. If it has fallen on one side, the function searches the other side for one block
+that raises it by as much, and then rejects the bound. A block that is dated in the future counts as a fall to come.
+
+**Test.** `TestTimeBoundSelectsTheBlocksFinalizedBeforeItOrIsRejected` has six more histories. In each, every wrong bound is rejected and every right one accepted.
+
+**Cost.** A time bound reads about twice the logarithm of the ledger's height in headers, and up to 512 more after a fall. A real stall cannot be told from the jump, so a right bound between a fall and a
+stall of that size can be rejected. So can one after such a stall for a user whose own clock is behind by its length.
+
+**No fix is possible for the rest.** Let the clocks be an hour ahead from 1:00 to 2:00, and stop the validators from 2:00 to 3:00 to correct them. The blocks are dated up to 1:00, and from 2:00 on.
+A plain stall from 1:00 to 2:00 with right clocks gives the same dates, but there the blocks dated 2:00 to 3:00 are right. No reader of blocks can answer both correctly, except by refusing every period after every stall.
+`TestKnownBugPeriodOmitsBlocksDatedByWrongClocks` has that history. Clocks that are still behind, and evidence that nobody serves, are accepted too. A fall without a jump also follows a slow drift, so refusing
+the bounds after it would refuse them for ever.

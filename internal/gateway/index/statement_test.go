@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -108,7 +109,8 @@ func TestTimesSelectBlocksAndNeverHidePrunedOnes(t *testing.T) {
 	x := indexPair(t, h.Pair)
 	// Each served commit is a second older than the one that the next header records.
 	query := StatementQuery{
-		Address: getAddress(0), Limit: 100,
+		Schedule: protocol.Schedule{GenesisTime: h.Genesis.Time, BlockInterval: 2 * time.Second},
+		Address:  getAddress(0), Limit: 100,
 		StartTime: h.Kestrel.GetBlock(3).Header.Time(), EndTime: h.Kestrel.GetBlock(5).Header.Time(),
 	}
 	page, err := x.ReadStatement(query)
@@ -129,7 +131,8 @@ func TestPeriodBeforeAGapIsServedByTime(t *testing.T) {
 	require.Greater(t, lastHeight, uint64(6))
 	addHeights(t, indexes[0], h.Kestrel, 1, 2, 3, 4, 5, lastHeight)
 	query := StatementQuery{
-		Address: getAddress(0), Limit: 100,
+		Schedule: protocol.Schedule{GenesisTime: h.Genesis.Time, BlockInterval: 2 * time.Second},
+		Address:  getAddress(0), Limit: 100,
 		StartTime: h.Kestrel.GetBlock(3).Header.Time(), EndTime: h.Kestrel.GetBlock(5).Header.Time(),
 	}
 	expected := readAllRows(t, indexPair(t, h.Pair), query)
