@@ -14,6 +14,7 @@ import (
 
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/externalsigner"
+	"github.com/proofrelay/proofrelay/internal/testprogram"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -34,19 +35,15 @@ func TestMain(m *testing.M) {
 // createToken generates a key in a new SoftHSM token as docs/signers.md does, and returns its signer's configuration.
 // keyFlags are those of pkcs11-tool, and flags those of the signer.
 func createToken(t testing.TB, keyFlags []string, flags ...string) externalsigner.Config {
-	for _, name := range []string{"softhsm2-util", "pkcs11-tool"} {
-		if _, err := exec.LookPath(name); err != nil && os.Getenv("CI") == "" {
-			t.Skip(name, "is not installed")
-		}
-	}
+	softHSMPath, toolPath := testprogram.FindExecutable(t, "softhsm2-util"), testprogram.FindExecutable(t, "pkcs11-tool")
 	directory := t.TempDir()
 	configPath := filepath.Join(directory, "softhsm2.conf")
 	require.NoError(t, os.WriteFile(configPath, []byte("directories.tokendir = "+t.TempDir()+"\n"), 0o600))
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "pin"), []byte("\ufeff739184\r\n"), 0o600))
 	environment := append(os.Environ(), "SOFTHSM2_CONF="+configPath, signerVariable+"=1")
 	for _, command := range []*exec.Cmd{
-		exec.Command("softhsm2-util", "--init-token", "--free", "--label", "exchange", "--pin", "739184", "--so-pin", "12345678"),
-		exec.Command("pkcs11-tool", append([]string{"--module", softHSMModule, "--token-label", "exchange", "--login", "--pin", "739184",
+		exec.Command(softHSMPath, "--init-token", "--free", "--label", "exchange", "--pin", "739184", "--so-pin", "12345678"),
+		exec.Command(toolPath, append([]string{"--module", softHSMModule, "--token-label", "exchange", "--login", "--pin", "739184",
 			"--keypairgen", "--key-type", "EC:edwards25519", "--label", "hot"}, keyFlags...)...),
 	} {
 		command.Env = environment

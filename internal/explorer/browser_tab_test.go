@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"os/exec"
 	"strings"
 	"testing"
 
@@ -14,6 +13,8 @@ import (
 	"github.com/chromedp/chromedp/kb"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/internal/testprogram"
 )
 
 const markupMemo = `<img src=x onerror="document.title='changed'"><script>document.title='changed'</script><b>&amp;</b>` +
@@ -25,21 +26,10 @@ type browserTab struct {
 	ctx context.Context
 }
 
-func findBrowser(t *testing.T) string {
-	names := []string{"chromium", "chromium-browser", "google-chrome"}
-	for _, name := range names {
-		if path, err := exec.LookPath(name); err == nil {
-			return path
-		}
-	}
-	require.NotEqual(t, "true", os.Getenv("CI"), "none of %q is on PATH", names)
-	t.Skipf("none of %q is on PATH", names)
-	return ""
-}
-
 func openTab(t *testing.T) browserTab {
+	browserPath := testprogram.FindExecutable(t, "chromium", "chromium-browser", "google-chrome")
 	options := append(chromedp.DefaultExecAllocatorOptions[:],
-		chromedp.ExecPath(findBrowser(t)), chromedp.DisableGPU, chromedp.StartTimeout(testTimeout),
+		chromedp.ExecPath(browserPath), chromedp.DisableGPU, chromedp.StartTimeout(testTimeout),
 		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
 		chromedp.Flag("no-sandbox", os.Geteuid() == 0), // Chromium's sandbox does not start as root.
 	)

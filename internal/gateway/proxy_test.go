@@ -19,6 +19,7 @@ import (
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/internal/poll"
+	"github.com/proofrelay/proofrelay/internal/testprogram"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -27,11 +28,7 @@ const nginxPaths = "client_body_temp_path body; proxy_temp_path proxy; fastcgi_t
 
 // startNginx serves the shipped configuration in front of gatewayURL.
 func startNginx(t *testing.T, gatewayURL string) *testGateway {
-	executable, err := exec.LookPath("nginx")
-	if err != nil && os.Getenv("CI") == "" {
-		t.Skip("nginx is not installed")
-	}
-	require.NoError(t, err)
+	executable := testprogram.FindExecutable(t, "nginx")
 	port, releasePort, err := devnet.ReservePorts(2)
 	require.NoError(t, err)
 	t.Cleanup(releasePort)

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"os/user"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -17,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/internal/custody/database"
+	"github.com/proofrelay/proofrelay/internal/testprogram"
 )
 
 // RunOnEachDatabase runs test in parallel on the location of an empty database of each kind.
@@ -75,13 +77,7 @@ func (p *Postgres) Follow(primary *Postgres) {
 
 // StartConnectionPool returns the URL of a PgBouncer that assigns each transaction to any session of p.
 func (p *Postgres) StartConnectionPool() string {
-	path, err := exec.LookPath("pgbouncer")
-	if err != nil {
-		path = "/usr/sbin/pgbouncer"
-	}
-	if _, err := os.Stat(path); err != nil && os.Getenv("CI") == "" {
-		p.t.Skip("PgBouncer is not installed")
-	}
+	path := testprogram.FindExecutable(p.t, "pgbouncer", "/usr/sbin/pgbouncer")
 	config := fmt.Sprintf("[databases]\npostgres = host=%s user=custody\n"+
 		"[pgbouncer]\nunix_socket_dir = %[1]s\nlisten_port = 6432\nauth_type = any\npool_mode = transaction\n", p.directory)
 	require.NoError(p.t, os.WriteFile(filepath.Join(p.directory, "pgbouncer.ini"), []byte(config), 0o644))
@@ -140,19 +136,14 @@ func (p *Postgres) RunSQL(query string) string {
 func newPostgres(t testing.TB) *Postgres {
 	paths, err := filepath.Glob("/usr/lib/postgresql/*/bin/initdb")
 	require.NoError(t, err)
-	if path, err := exec.LookPath("initdb"); err == nil && len(paths) == 0 {
-		paths = append(paths, path)
-	}
-	if len(paths) == 0 && os.Getenv("CI") == "" {
-		t.Skip("PostgreSQL is not installed")
-	}
-	require.NotEmpty(t, paths, "CI must install PostgreSQL")
+	slices.Reverse(paths) // The latest version comes first.
+	programDirectory := filepath.Dir(testprogram.FindExecutable(t, append(paths, "initdb")...))
 	// The path of t.TempDir is too long for a socket, and closed to other users.
 	directory, err := os.MkdirTemp("", "postgres")
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, os.RemoveAll(directory)) })
 	p := &Postgres{
-		URL: "postgres://custody@/postgres?host=" + directory, t: t, programDirectory: filepath.Dir(paths[len(paths)-1]), directory: directory,
+		URL: "postgres://custody@/postgres?host=" + directory, t: t, programDirectory: programDirectory, directory: directory,
 	}
 	if os.Getuid() == 0 { // PostgreSQL does not run as root.
 		account, err := user.Lookup("nobody")
