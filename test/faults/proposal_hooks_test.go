@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"testing"
 
 	cmttypes "github.com/cometbft/cometbft/types"
+	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
@@ -123,4 +125,14 @@ func dropTransactions(parent *ledger.State, block *ledger.Block, _ [][]byte) [][
 		return nil
 	}
 	return encodeBundles(parent, block.Proposer, true)
+}
+
+func TestForgerSkipsOtherOperations(t *testing.T) {
+	source := ledgertest.NewPair(t, ledgertest.Options{}).Kestrel
+	opening := source.SignOperation(0, &protocol.OpenChannel{FeeDenom: "ukes", Fee: protocol.NewAmount(ledgertest.MinimumFee)})
+	block := &ledger.Block{Proposer: protocol.Address{7}, Bundles: []*ledger.Bundle{source.BuildBundle(opening)}}
+	require.Nil(t, forgeTransfer(source.State(), block, nil))
+
+	block.Bundles = append(block.Bundles, source.BuildBundle(source.SignOperation(1, source.BuildTransfer(7))))
+	require.NotEmpty(t, forgeTransfer(source.State(), block, nil))
 }
