@@ -76,6 +76,37 @@ func TestExplainedWaitNeedsOneConnectionHoweverLongTheOutage(t *testing.T) {
 	}
 }
 
+func TestOnRetryReportsAStallWhileAGatewayKeepsTheSubmission(t *testing.T) {
+	transfer := recordTransfer(t)
+	cases := map[string]struct {
+		blockDelay         time.Duration
+		hasKeys, isStalled bool
+	}{
+		"late block":            {blockDelay: 4 * time.Second, hasKeys: true},
+		"stall":                 {blockDelay: 40 * time.Second, hasKeys: true, isStalled: true},
+		"stall without signers": {blockDelay: 40 * time.Second, isStalled: true},
+	}
+	for name, testCase := range cases {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				g := newKeyedGateways(transfer, gatewayBehavior{})
+				g.stallEvidence, g.stallHeight = &proofrelayv1.WaitEvidence{LedgerId: "kestrel", Header: transfer.tips.GetTips()[0].GetHeader()}, 1
+				g.blockDelay, g.relayDelay, g.hasKeys = testCase.blockDelay, time.Minute, testCase.hasKeys
+				var causes []error
+				options := client.WaitOptions{Until: client.StateSaved, OnRetry: func(cause error) { causes = append(causes, cause) }}
+				status, err := g.openWallet(t).SubmitAndWait(t.Context(), g.signed, options)
+				require.NoError(t, err)
+				require.NotZero(t, status.Included.Height)
+				require.Equal(t, testCase.isStalled, len(causes) > 0, causes)
+				for _, cause := range causes {
+					require.ErrorIs(t, cause, client.ErrUnavailable)
+					require.ErrorContains(t, cause, "kestrel is stalled")
+				}
+			})
+		})
+	}
+}
+
 func TestInvalidEvidenceDoesNotKeepAWalletAtAWithholdingGateway(t *testing.T) {
 	transfer := recordTransfer(t)
 	type alteration = func(*proofrelayv1.WaitEvidence, *confirmationInputs)

@@ -25,7 +25,6 @@ import (
 	"github.com/proofrelay/proofrelay/internal/gateway/service"
 	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/internal/sdk/txstatus"
-	"github.com/proofrelay/proofrelay/internal/statusreport"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -119,7 +118,7 @@ func (l *ledger) countBlocksFor(ctx context.Context, duration time.Duration) (er
 
 func (l *ledger) processBlocks() (hasMore bool, err error) {
 	hasMore, err = l.tracker.CountBlocks(l.Follower.ListCopyingHeights())
-	overdueTime := time.Now().Add(-statusreport.GetOverdueDuration(l.counterparty.Source.Ledger))
+	overdueTime := time.Now().Add(-l.counterparty.Source.GetOverdueDuration())
 	hasProgressed, indexErr := l.Index.IndexUncredited(overdueTime)
 	if errors.Is(indexErr, eventlog.ErrPruned) {
 		return hasMore, err // The next pass starts above the pruned blocks.

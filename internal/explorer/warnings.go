@@ -123,7 +123,7 @@ func (l *ledger) checkRelaying() (*warning, error) {
 	if errors.Is(err, eventlog.ErrPruned) {
 		return nil, nil // The source has no block that waits.
 	}
-	if err != nil || tip.Header.CommitTime().Sub(oldestTime) <= statusreport.GetOverdueDuration(l.Source.Ledger) {
+	if err != nil || tip.Header.CommitTime().Sub(oldestTime) <= l.Source.GetOverdueDuration() {
 		return nil, err
 	}
 	return l.newWarning("unrelayed", "relaying from %s to %s is %s behind, so transfers wait until a relayer catches up",

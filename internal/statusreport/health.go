@@ -13,9 +13,6 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// overdueMargin is how long after two block intervals a block or a delivery counts as overdue.
-const overdueMargin = 5 * time.Second
-
 // Health holds the reasons for which a ledger accepts no relay message. The zero value has none.
 type Health struct {
 	// Stall says why the ledger is not known to finalize blocks.
@@ -69,18 +66,13 @@ func queryHealth(ctx context.Context, ledger *chain.Ledger) Health {
 	}
 }
 
-// GetOverdueDuration returns the age from which the next block of ledger, or a delivery to it, is overdue.
-func GetOverdueDuration(ledger *chain.Ledger) time.Duration {
-	return 2*ledger.Schedule().BlockInterval + overdueMargin
-}
-
 // DescribeStall returns "" unless the block after that of latestBlockTime is overdue, or its age is unknown.
 func DescribeStall(ledger *chain.Ledger, latestBlockTime time.Time) string {
 	age := time.Since(latestBlockTime)
 	if blocktime.IsAhead(latestBlockTime) {
 		return fmt.Sprintf("%s may be stalled, since its latest block is dated %s ahead of the local clock", ledger.ID(), -age.Round(time.Second))
 	}
-	if age <= GetOverdueDuration(ledger) {
+	if age <= ledger.GetOverdueDuration() {
 		return ""
 	}
 	return fmt.Sprintf("%s is stalled, and has finalized no block for %s", ledger.ID(), age.Round(time.Second))
@@ -98,7 +90,7 @@ func QueryStall(ctx context.Context, ledger *chain.Ledger, tip *lightclient.Head
 }
 
 func waitForStall(ctx context.Context, ledger *chain.Ledger, waitForBlock func(context.Context) error) string {
-	timeout := GetOverdueDuration(ledger)
+	timeout := ledger.GetOverdueDuration()
 	waitCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if waitForBlock(waitCtx) == nil || waitCtx.Err() == nil || ctx.Err() != nil {

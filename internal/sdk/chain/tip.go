@@ -21,6 +21,14 @@ import (
 // LongPollDuration is how long an endpoint is asked to wait for a block.
 const LongPollDuration = 20 * time.Second
 
+// overdueMargin is how long after two block intervals a block or a delivery counts as overdue.
+const overdueMargin = 5 * time.Second
+
+// GetOverdueDuration returns the age from which the next block, or a delivery to this ledger, is overdue.
+func (l *Ledger) GetOverdueDuration() time.Duration {
+	return 2*l.Schedule().BlockInterval + overdueMargin
+}
+
 // GetTip returns the highest verified header that a quorum reports.
 func (l *Ledger) GetTip(ctx context.Context) (*lightclient.Header, error) {
 	tip, err := queryLatest(ctx, l, l.requestTip)

@@ -23,7 +23,8 @@ type WaitOptions struct {
 	// a transfer's inclusion only with its credit, so a wait that is cancelled in between returns StatePending.
 	OnProgress func(status *txstatus.Status)
 	// OnRetry, if set, is called whenever an endpoint fails or refuses a transaction that is not included yet, for example
-	// in an overload. The call continues. OnRetry and OnProgress are never called concurrently.
+	// in an overload, or keeps it while the ledger is stalled. The call continues. OnRetry and OnProgress are never
+	// called concurrently.
 	OnRetry func(cause error)
 }
 

@@ -3,12 +3,14 @@ package txwait
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"time"
 
 	"github.com/proofrelay/proofrelay/internal/parallel"
 	"github.com/proofrelay/proofrelay/internal/runqueue"
 	"github.com/proofrelay/proofrelay/internal/sdk/remote"
+	"github.com/proofrelay/proofrelay/internal/sdk/sdkerr"
 	"github.com/proofrelay/proofrelay/internal/sdk/txstatus"
 	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/internal/waitrule"
@@ -56,6 +58,8 @@ type waitRunner struct {
 	// Each task is nil unless it is running.
 	primary, probe, query *waitTask
 	lastEndpoint          *remote.Endpoint
+	// latestBlockTime is that of the newest header in evidence, which first arrived at latestBlockArrival.
+	latestBlockTime, latestBlockArrival time.Time
 }
 
 // runWatches follows the transaction until its stage is waitrule.Done, a query fails or ctx ends.
@@ -147,6 +151,9 @@ func (r *waitRunner) handleReport(report taskReport) error {
 		}
 		return report.err
 	}
+	if event.Kind == waitrule.EventEvidence && r.rule.GetStage() == waitrule.AwaitingInclusion {
+		r.reportStall(event)
+	}
 	if event.Kind >= waitrule.EventFailure && event.Role == waitrule.RolePrimary {
 		cancelTask(&r.primary)
 	} else if event.Kind >= waitrule.EventFailure {
@@ -160,6 +167,21 @@ func (r *waitRunner) handleReport(report taskReport) error {
 		}
 	}
 	return nil
+}
+
+// reportStall calls OnRetry if evidence shows that the next block is overdue. A gateway then keeps the submission, and
+// returns no error. The stall is measured on one clock at a time, since the local clock can be wrong.
+func (r *waitRunner) reportStall(evidence waitrule.Event) {
+	if evidence.BlockTime.Before(r.latestBlockTime) {
+		return
+	}
+	if evidence.BlockTime.After(r.latestBlockTime) {
+		r.latestBlockTime, r.latestBlockArrival = evidence.BlockTime, time.Now()
+	}
+	if duration := max(evidence.SignedTime.Sub(evidence.BlockTime), time.Since(r.latestBlockArrival)); duration > r.ledger.GetOverdueDuration() {
+		ReportRetry(r.options, fmt.Errorf("%w: %s is stalled, and has finalized no block for at least %s",
+			sdkerr.ErrUnavailable, r.ledger.ID(), duration.Truncate(time.Second)))
+	}
 }
 
 func cancelTask(task **waitTask) {
