@@ -1,8 +1,9 @@
 // Turns an endpoint's report about a transaction into a proven status.
 
+import { equalBytes } from "@noble/curves/utils.js";
 import { concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
-import { encodeString, encodeUint, requireValid } from "./codec.ts";
+import { computeHash, encodeString, encodeUint, HASH_SIZE, requireValid } from "./codec.ts";
 import type { Endpoint } from "./endpoint.ts";
 import type { Answer } from "./endpoints.ts";
 import { InvalidProofError, isOutOfRange, LagError, UnavailableError, UntrustedSetError } from "./errors.ts";
@@ -12,7 +13,7 @@ import { type HeightRange, HistorySearch } from "./history-search.ts";
 import { isValidSignature, parseAddress } from "./keys.ts";
 import type { Ledger } from "./ledger.ts";
 import { HEADER_SLOTS, type Update } from "./socket.ts";
-import { buildCommitmentKey } from "./state.ts";
+import { buildCommitmentKey, buildReceiptKey } from "./state.ts";
 import { hasReached, isNewer, type State, type Status } from "./status.ts";
 import type { SignedTransaction } from "./transaction.ts";
 import { type PacketLocation, readTransferProof, setDeclineTime } from "./transfer-proof.ts";
@@ -51,6 +52,8 @@ export class Lookup {
   #settledHeight?: bigint;
   /** Whether the latest query found that the missing blocks precede protocol version 4, and that no mirror has them. */
   #mayBePruned = false;
+  /** Whether an answer has shown the transfer as saved without a search of all blocks that can have credited it. */
+  #mayLackCredit = false;
   /** Whether the latest answer of each endpoint said that pruning prevents a further state. */
   readonly #pruningClaims = new Map<Endpoint, boolean>();
   /** The endpoints whose latest answer did not cover every height that can have executed the transaction. */
@@ -136,15 +139,42 @@ export class Lookup {
     return { ledgerId: this.source.id, id: this.id, ...window };
   }
 
-  /** Returns the most advanced status that several endpoints prove, or an archive if they lack the blocks. */
-  async getStatus(signal?: AbortSignal): Promise<Status> {
+  /** Returns the most advanced status that several endpoints prove, or an archive if they lack the blocks. With until `saved`, it may miss a credit. */
+  getStatus(signal?: AbortSignal, until?: State): Promise<Status> {
+    return this.searchWithReceipt(() => this.#searchBlocks(signal), signal, until);
+  }
+
+  /** Returns the result of searchBlocks, unless the destination's state proves a credit whose block that lacks. */
+  async searchWithReceipt(searchBlocks: () => Promise<Status>, signal?: AbortSignal, until?: State): Promise<Status> {
+    const status = await searchBlocks();
+    const location = this.#inclusion?.location;
+    if (status.state !== "saved" || status.declined || !location || !this.#mayLackCredit || until === "saved") return status;
+    if (!(await this.#queryReceipt(location, signal))) return status;
+    // The credit's block can be newer than the first search.
+    const latest = await searchBlocks();
+    return hasReached(latest.state, "credited") ? latest : { ...status, state: "credited" };
+  }
+
+  /** Reports whether the destination's state proves the credit of a packet. It keeps the receipt until the batch is settled. */
+  async #queryReceipt(location: PacketLocation, signal?: AbortSignal): Promise<boolean> {
+    const { source, destination } = this;
+    const { value: receipt } = await destination.getStateEntry(buildReceiptKey(location), signal);
+    const commitment = computeHash(utf8ToBytes("PRB2"), hex.decode(source.config.networkId), encodeString(source.id), encodeString(destination.id), location.batchHeader);
+    // After a fork, the receipt can be that of another batch with the same ID.
+    if (!receipt || !equalBytes(receipt.subarray(0, HASH_SIZE), commitment)) return false;
+    return ((receipt[HASH_SIZE + (location.packetIndex >> 3)] >> location.packetIndex % 8) & 1) === 1;
+  }
+
+  async #searchBlocks(signal?: AbortSignal): Promise<Status> {
     const status = await this.#queryIndexes(signal);
     const lacksBlocks = (this.#incompleteEndpoints.size > 0 || [...this.#pruningClaims.values()].includes(true)) && !this.#hasCompleteSearch;
     if (hasReached(status.state) || !(lacksBlocks || this.#settledHeight)) return status;
     this.#mayBePruned = false;
     try {
       const archived = await this.#searchArchives(signal);
-      return archived && isNewer(archived, status) ? archived : status;
+      if (!archived || !isNewer(archived, status)) return status;
+      this.#mayLackCredit = true;
+      return archived;
     } catch (error) {
       if (!(error instanceof UnavailableError)) throw error;
       this.#mayBePruned = await this.source.history.mayBePruned(error, this.#search.height, signal);
@@ -247,7 +277,8 @@ export class Lookup {
       if (!credit.state) throw error;
       return credit;
     });
-    return { ...status, ...(settlement.state || until === "saved" ? settlement : await queryOutcome(this.destination, location, true, signal)) };
+    if (settlement.state || until === "saved") return { ...status, ...settlement };
+    return { ...status, ...(await queryOutcome(this.destination, location, true, signal, () => (this.#mayLackCredit = true))) };
   }
 
   /** Sets #inclusion, or else returns the state of a transaction that no validator has shown in a block. */

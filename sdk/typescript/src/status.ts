@@ -68,7 +68,7 @@ export interface Status {
   state: State;
   /** The block that executed the transaction. */
   included?: Milestone;
-  /** The block that credited, acknowledged or refunded it, as state says. */
+  /** The block that credited, acknowledged or refunded it, as state says. It is unset for a credit whose block no endpoint has. */
   outcome?: Milestone;
   payment?: ProvenPayment;
   /** With `saved` or `refunded`: the destination has refused to credit the transfer. */

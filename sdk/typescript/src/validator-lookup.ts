@@ -89,9 +89,10 @@ export function findOutcome(events: Events, kind: number, location: PacketLocati
 
 /**
  * Asks a quorum of validators for the credit of a packet if isIncoming, and otherwise for its settlement. A validator
- * that has pruned blocks after the batch's own does not count for the absence of a settlement.
+ * that has pruned blocks after the batch's own does not count for the absence of a settlement. onPruning is called for each
+ * validator whose pruned blocks may have the outcome.
  */
-export function queryOutcome(ledger: Ledger, location: PacketLocation, isIncoming: boolean, signal?: AbortSignal): Promise<Partial<Status>> {
+export function queryOutcome(ledger: Ledger, location: PacketLocation, isIncoming: boolean, signal?: AbortSignal, onPruning?: () => void): Promise<Partial<Status>> {
   const { streamId, batchIndex, batchHeader, packetIndex } = location;
   const request = { streamId: String(streamId), batchIndex: String(batchIndex), incoming: isIncoming, packetIndex };
   const kind = isIncoming ? EVENT.batchReceived : EVENT.batchSettled;
@@ -100,7 +101,10 @@ export function queryOutcome(ledger: Ledger, location: PacketLocation, isIncomin
   const isUnprunedQuorum = (answers: Answer<unknown>[]) => ledger.pool.isQuorum(answers.filter(({ endpoint }) => !prunedValidators.has(endpoint)));
   const send = async (validator: Endpoint, requestSignal: AbortSignal): Promise<Partial<Status>> => {
     const response = await validator.callLedger(ledger.id, "GetBatchEvents", request, { signal: requestSignal, maxSize: MAX_EVENTS_SIZE });
-    if (!isIncoming && parseUint(response.firstHeight) > sourceHeight + 1n) prunedValidators.add(validator);
+    // Nothing bounds the height of a credit from below.
+    const isPruned = parseUint(response.firstHeight) > (isIncoming ? 1n : sourceHeight + 1n);
+    if (isPruned) onPruning?.();
+    if (isPruned && !isIncoming) prunedValidators.add(validator);
     // One block receives a batch, and one settles a packet.
     for (const block of parseList(response.blocks, 1)) {
       const { header, events } = await verifyBlockEvents(ledger, validator, parseFields(block), requestSignal);

@@ -182,8 +182,11 @@ export class Waiter implements WaitRequests<Status> {
     this.#hasUsedValidators = true;
     // This starts a query, which submits the transaction, and ends the wait if that is rejected.
     if (this.#getStage() === "inclusion") reportEvent({ kind: "answer", isValidator: true, isPastLastHeight: true });
-    for (;;) {
-      reportStatus(await this.#lookup.queryValidators(signal, this.#options.until));
+    const { until } = this.#options;
+    const queryValidators = () => this.#lookup.queryValidators(signal, until);
+    // Only a credit from before the first poll can be in a pruned block.
+    for (let status = await this.#lookup.searchWithReceipt(queryValidators, signal, until); ; status = await queryValidators()) {
+      reportStatus(status);
       reportEvent({ kind: "answer", isValidator: true });
       await sleep(VALIDATOR_POLL_INTERVAL_MS, signal);
     }
@@ -288,7 +291,7 @@ export class Waiter implements WaitRequests<Status> {
       this.#hasDeferredQuery = false;
       const rejection = this.#transaction && (this.#hasUnprovenClaim || this.#hasUsedValidators) && !this.#status.included ? await this.#submitToQuorum(signal) : null;
       // Validators refuse some transactions because they have executed them.
-      const status = await this.#lookup.getStatus(signal);
+      const status = await this.#lookup.getStatus(signal, this.#options.until);
       if (rejection && !NONFINAL_CODES.includes(rejection.code) && !this.#mayFollowExecution(rejection) && !hasReached(status.state, "saved")) throw rejection;
       if (!this.#status.included && !hasReached(status.state, "saved") && this.#lookup.isHistoryPruned) throw this.#createPruningError();
       return isNewer(status, this.#status) ? status : await this.#checkSettlementRetained(signal);
