@@ -26,7 +26,6 @@ Independent testers and reviewers (models) reported these. None is known to lose
 | A gateway reports the disk reserve only as "the validators are overloaded". | Seen |
 | `--id Order-8` and then `--id order-8` are two payments, but the reverse order is one, because the command line also looks up a payout row's spelling. | Seen; documented |
 | While the destination hangs, a repeated `transfer --id` takes 20 s. | Seen |
-| Behind a declined transfer on an ordered channel, `status` shows the transfer's own timeout, and the explorer the earlier, conditional one. | Seen |
 | Repeating a paid ID with the denom `UUSD` is a conflict in TypeScript. The command line normalizes the case. | Seen |
 | An account sequence takes 464 bytes of every validator's memory forever, for two minimum fees. | [Measured](../chosen-keys.md) |
 

@@ -59,7 +59,7 @@ export interface Decline {
   cause: DeclineCause;
   /** The destination's block that declined the transfer. */
   height: bigint;
-  /** When the destination reaches timeoutHeight, unless it misses slots. A relayer then proves the refund. */
+  /** When the destination reaches timeoutHeight, unless it misses slots. A relayer then proves the refund. On an ordered channel, an earlier transfer's timeout can refund it sooner. */
   refundTime: Date;
 }
 
