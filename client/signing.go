@@ -56,9 +56,10 @@ const (
 //		// most one transaction per sender and ID, ever. Only its hash is public. It needs protocol version 4.
 //		ID string
 //		// ExactID makes Pay ignore the normalized spelling of ID, under which payout and the custody service pay: lowercase, and a
-//		// number without leading zeros. Without it, Pay reports their payment of ID. If it cannot tell whether a payment of the
-//		// normalized spelling was made for this ID or for another, it fails with ErrPaymentConflict. So does an ID that they have
-//		// reserved for the other ledger. Set ExactID if "Ab" and "ab" are different payments, and neither program uses the key.
+//		// number without leading zeros. Without it, Pay reports their payment of ID. If it cannot tell whether a payment or a
+//		// cancel of the normalized spelling was made for this ID or for another, it fails with ErrPaymentConflict. So does an ID that
+//		// they have reserved for the other ledger. Set ExactID if "Ab" and "ab" are different payments, and neither program uses the
+//		// key. Without it, a cancel of "Ab" cancels "ab" too.
 //		ExactID bool
 //		// Receiver is an address in text form, of the ledger that credits the payment.
 //		Receiver string
