@@ -18,6 +18,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/fileio/durablefile"
 	"github.com/proofrelay/proofrelay/internal/sdk/chain"
 	"github.com/proofrelay/proofrelay/internal/sdk/paytext"
+	"github.com/proofrelay/proofrelay/internal/sdk/txstatus"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -75,9 +76,15 @@ func (r balanceVerificationReport) WriteText(output io.Writer) {
 }
 
 func saveProof(
-	ctx context.Context, app *console.Application, ledger *client.Ledger, reference client.Reference, path string,
-) error {
-	proof, err := ledger.GetProof(ctx, reference)
+	ctx context.Context, app *console.Application, ledger *client.Ledger, reference client.Reference, winner *client.Status, path string,
+) (err error) {
+	var proof *client.Proof
+	if loser := txstatus.DecodePayment(reference); loser != nil && !winner.PaymentID.IsZero() && winner.PaymentID != loser.PaymentID {
+		// A claim has used the payment ID of reference, and names that of winner.
+		proof, err = ledger.GetPaymentProof(ctx, loser.Sender(), winner.PaymentID)
+	} else {
+		proof, err = ledger.GetProof(ctx, reference)
+	}
 	if err != nil {
 		return fmt.Errorf("get proof: %w", err)
 	}

@@ -166,11 +166,6 @@ func showTransaction(ctx context.Context, app *console.Application, reference cl
 	}
 	err := options.wait.RunWithTimeout(ctx, func(ctx context.Context) error { return followTransaction(ctx, app, search, options) })
 	status := cmp.Or(search.status, &client.Status{ID: reference.ID, State: client.StateUnknown, Cause: err})
-	err = cmp.Or(proofPathErr, err)
-	// The reference of a transaction that has lost its payment ID gives the proof of the winner.
-	if err == nil && options.proofPath != "" && cmp.Or(status.Winner, status).Included.Height != 0 {
-		err = saveProof(ctx, app, search.ledger, reference, options.proofPath)
-	}
 	var transaction *protocol.Transaction
 	if search.ledger != nil {
 		transaction, _ = search.ledger.DecodeReference(reference) // The query has reported a wrong network.
@@ -179,6 +174,11 @@ func showTransaction(ctx context.Context, app *console.Application, reference cl
 		status, resolveErr = paymentcmd.ResolveSignedStatus(ctx, search.ledger, transaction, status, err)
 		return resolveErr
 	})
+	err = cmp.Or(proofPathErr, err)
+	// The reference of a transaction that has lost its payment ID gives the proof of the winner.
+	if winner := cmp.Or(status.Winner, status); err == nil && options.proofPath != "" && winner.Included.Height != 0 {
+		err = saveProof(ctx, app, search.ledger, reference, winner, options.proofPath)
+	}
 	err = paymentcmd.CheckResult(transaction, status, err)
 	if err == nil && options.proofPath != "" && status.Included.Height == 0 {
 		err = console.NewExitError(console.ExitUnavailable, errors.New("a pending transaction has no proof yet; add --wait"))
