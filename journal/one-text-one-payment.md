@@ -46,3 +46,8 @@ A claim on Osprey delays a row of Kestrel by up to 12 s, depending on the phase.
 `model_test.go` runs the real `Decide` in every interleaving of every three programs, out of nine kinds on either ledger, with one or two spellings, each home ledger or none, arbitrarily stale reads, delayed transactions and refunds.
 It finds a violation for each rule that is left out. It also confirms the one case that no new program can close: `payout` or the custody service of 0.4.0 has N pending, and another program signs E.
 It has no clock, so the shortcut above is covered only by the shared vectors.
+
+## The table test
+
+`TestEachPairOfProgramsPaysOneTextOnce` has 441 cells on real processes: each ordered pair of the command line, `payout`, the custody service and both SDKs, with two stand-ins that sign what 0.4.0 signed.
+It takes about 70 s on four cores. On release 0.4.0, 109 cells fail, and 54 of those pay twice. The real programs of 0.4.0 wrote the data of `TestIDsOfRelease040StillCount`.

@@ -119,6 +119,21 @@ func TestUsedIDWithoutItsBlockDoesNotBlockOtherWithdrawals(t *testing.T) {
 	require.Empty(t, p.checkList(p.openPayer(), unproven, newWithdrawal("3", "kestrel", 100)))
 }
 
+func TestUsedIDWithoutItsBlockOnTheOtherLedgerFailsOnlyItsWithdrawal(t *testing.T) {
+	p := startPayoutTest(t)
+	p.Key, p.BothLedgers = p.network.LoadAccount(t, "alice"), true
+	cancel, err := p.network.Osprey.CancelPayment(p.ctx, p.Key.Signer(), client.CancelRequest{ID: "1", FeeDenom: "uosp"})
+	require.NoError(t, err)
+	_, err = p.network.Osprey.WaitForBlock(p.ctx, cancel.Included.Height+3)
+	require.NoError(t, err)
+	p.wrapTransport(func(honest http.RoundTripper) http.RoundTripper { return eventDenyingTransport{honest} })
+	entries, err := p.openPayer().RunRound(p.ctx, []Withdrawal{newWithdrawal("1", "kestrel", 1), newWithdrawal("2", "kestrel", 10)})
+	require.NotEmpty(t, entries, err)
+	require.ErrorIs(t, entries[0].Failure, client.ErrPaymentUnproven)
+	require.NoError(t, entries[1].Failure)
+	require.Equal(t, []State{StateUnsigned, StateSigned}, []State{entries[0].State, entries[1].State})
+}
+
 // wrapTransport replaces the paying ledger by that of a client whose requests pass through wrap.
 func (p *payoutTest) wrapTransport(wrap func(http.RoundTripper) http.RoundTripper) {
 	config, err := client.LoadNetwork(p.network.NetworkPath())

@@ -7,6 +7,7 @@
 **Cause.** It hashed only the exact text.
 
 **Fix.** It passes both spellings on both ledgers to `paytext.Decide`, then tries the trimmed text and the hexadecimal value, and names the text that it searched. The gateway's REST lookup by `id` had the same fault, and decides in the same way on one ledger.
+For the reference of a transaction whose ID a retry has paid, the page showed that retry without a note. It now says that the pasted transaction never executed.
 
 **Test.** `TestPaymentIsFoundBySenderAndID`.
 
