@@ -51,7 +51,8 @@ func (s *Store) fillHeights(ctx context.Context, reader *archive.Reader, anchor 
 		for _, manifest := range manifests {
 			unclaimed = unclaimed.Overlap(eventlog.Ranges(manifest.Blocks).Complement(heights))
 		}
-		manifests = append(manifests, &layout.Manifest{Blocks: layout.Heights(unclaimed), Commits: layout.Heights(unclaimed)})
+		// A manifest may list a block and omit its commit.
+		manifests = append(manifests, &layout.Manifest{Blocks: layout.Heights(unclaimed), Commits: layout.Heights{heights}})
 	}
 	for _, manifest := range manifests {
 		err := s.fillClaimed(ctx, reader, anchor, heights, manifest, lastSplitHeight)

@@ -115,3 +115,26 @@ func TestSilentSourceDelaysAFillOnlyOnce(t *testing.T) {
 		require.Less(t, time.Since(startedAt), time.Minute)
 	})
 }
+
+func TestFillBeyondClaimsCopiesCommitsThatTheManifestOmits(t *testing.T) {
+	reference := appendBlocks(t, openStore(t, vfs.NewMem()), blocks)
+	manifest, err := archive.ReadManifest(t.Context(), reference, chain.Identity)
+	require.NoError(t, err)
+	manifest.Commits = nil
+	store := openStore(t, vfs.NewMem())
+	require.NoError(t, store.FillBeyondClaims(t.Context(), newReader(manifestSource{reference, manifest}), chain.Anchor, allHeights))
+	requireComplete(t, store, reference)
+}
+
+// manifestSource replaces the manifest of Source.
+type manifestSource struct {
+	archive.Source
+	manifest *layout.Manifest
+}
+
+func (s manifestSource) ReadRange(ctx context.Context, name string, offset, size int64) ([]byte, error) {
+	if name == layout.ManifestName {
+		return s.manifest.Encode(), nil
+	}
+	return s.Source.ReadRange(ctx, name, offset, size)
+}
