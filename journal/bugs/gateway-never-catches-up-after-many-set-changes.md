@@ -10,6 +10,6 @@ one timeout of 10 s, so by reading no gateway could start on a long enough histo
 **Fix.** The download continues after the changes that the gateway has. A quorum confirms 64 changes per step, each step has its own timeout, and confirmed steps outlast a failure.
 The pollers take turns, so that they do not repeat each other's work. Each step checks the chain hash of its last change, and the final one that of the tip.
 
-**Test.** `TestSetChangeDownloadKeepsItsProgress`.
+**Test.** `TestSetChangeDownloadKeepsItsProgress`. In the tester's script, the gateway now has the tip 20 s after the pause (one run).
 
 **Cost.** A new gateway waits for a quorum once per 64 changes.

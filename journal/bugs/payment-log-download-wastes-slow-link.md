@@ -13,6 +13,6 @@ The mesh counts the bytes of a response as they arrive, so the timeout now bound
 Doubling one timeout for all peers was rejected by reasoning: six silent peers in a row would cost 310 s instead of 60 s. Snapshots and block sync keep their
 [rule](slow-link-never-restores-snapshot.md). They stay with one source, so a timeout on silence would let a faulty one hold them at any rate.
 
-**Test.** `TestPaymentDownloadOnASlowLinkRequestsEachChunkOnce`. Before the fix, it sent 22 requests for 8 chunks.
+**Test.** `TestPaymentDownloadOnASlowLinkRequestsEachChunkOnce`. Before the fix, it sent 22 requests for 8 chunks. The tester's script now gets 50 MB in 41 s at 10 Mbit/s, and 19 MB in 76 s at 2 Mbit/s, where the links need 40 s and 75 s (one run each).
 
 **Cost.** One round trip without a prefetch in each turn. A faulty peer that trickles bytes can take 80 s in its first attempt, instead of 10 s, and is charged for that time.

@@ -2,7 +2,7 @@
 
 **Found by** an independent tester (a model), in the unreleased first fix of [unreadable-sector-stops-node](unreadable-sector-stops-node.md).
 
-**Symptom.** A gateway had the only copy of a segment, whose reads gave `EIO` for 12 s. The blocks stayed missing after a restart on the healthy disk.
+**Symptom.** A gateway had the only copy of a segment, whose reads gave `EIO` for 5 s. The blocks stayed missing after a restart on the healthy disk.
 
 **Cause.** That fix took `EIO` for damage, which removes a block from its file's table, or retires the file. A failed checksum is evidence about the data, and a failed read is not.
 
