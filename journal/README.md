@@ -51,6 +51,8 @@ reports that turned out not to be bugs, and the [leads without a reproduction](b
 - [mempool-admission](mempool-admission.md): How the pool reserves funds, and what it does when it is full.
 - [bundle-exchange](bundle-exchange.md): How a validator gets a bundle that it has missed.
 - [fee-order](fee-order.md): How a higher fee goes first, and how a replacement overtakes its original.
+- [replacement-copies](replacement-copies.md): How a cancel gets in front of its payment without reordering bundles.
+- [pool-resources](pool-resources.md): Why each block resource has its own rate, and what failed transactions may displace.
 - [payment-race-capacity](payment-race-capacity.md): Why the losers of a race for a payment ID take no capacity from other senders.
 - [load-shedding](load-shedding.md): Which senders an overloaded ledger refuses, and who pays for failed transactions.
 - [overload-collapse](overload-collapse.md): Why an overloaded ledger stalled.
@@ -60,6 +62,7 @@ reports that turned out not to be bugs, and the [leads without a reproduction](b
 - [halt-read-as-overload](halt-read-as-overload.md): Why a halt of the destination lowered the rate of the source.
 - [catch-up-budget](catch-up-budget.md): How new transfers stay on time while a backlog drains.
 - [api-limits](api-limits.md): How the API bounds clients when honest and hostile ones share an address.
+- [every-request-is-charged](every-request-is-charged.md): Where each route and socket message is charged, and the test that lists them all.
 - [heavy-reads](heavy-reads.md): How reads of large blocks are queued and charged.
 - [one-caller-review](one-caller-review.md): What one address can hold, reset or delay on each public route.
 
@@ -124,6 +127,7 @@ reports that turned out not to be bugs, and the [leads without a reproduction](b
 - [payments-by-id-in-clients](payments-by-id-in-clients.md): What each interface tells the loser of a race for a payment ID.
 - [typescript-payments-by-id](typescript-payments-by-id.md): Payments by ID in the TypeScript client.
 - [payout-on-payment-ids](payout-on-payment-ids.md): How payment IDs replaced the payout's search for earlier payments.
+- [one-text-one-payment](one-text-one-payment.md): How all programs agree on the payment of an ID that has two spellings on two ledgers.
 - [payout-default-ledger](payout-default-ledger.md): Which ledger a payout run without `--ledger` pays from.
 - [payout](payout.md): The first payout design, with one journal for each file.
 - [payout-history](payout-history.md): An earlier design: how a payout found its payments without its journal.
@@ -192,4 +196,5 @@ reports that turned out not to be bugs, and the [leads without a reproduction](b
 - [recorded-check-of-release-0.4.0](recorded-check-of-release-0.4.0.md): The check of recorded requests against the promises, for release 0.4.0.
 - [final-recorded-check-of-release-0.4.0](final-recorded-check-of-release-0.4.0.md): That check after the last fixes, with Byzantine proposers and wrong clocks.
 - [reclassified-known-issues](reclassified-known-issues.md): Which known issues left the list without a fix, and why.
+- Verdicts on the faults that no list of known issues had: [payment IDs](unlisted-payment-id-bugs.md), [the custody service](unlisted-custody-bugs.md) and [trust](unlisted-trust-bugs.md).
 - [release-check-0.4.0](release-check-0.4.0.md): The regression cases, upgrades, old programs and installation, checked for release 0.4.0.

@@ -36,3 +36,21 @@ Independent testers and reviewers (models) reported these. None is known to lose
 | Waits | By reading, without operator keys, a gateway that has lost its route to only one ledger looks like a halt, and costs a wallet up to one backoff. |
 | Waits | A client of release 0.4.0 at gateways of 0.3.0 was 26 s late once, when its gateway paused during a relayer outage. |
 | Devnets | With `--base-port 0`, a validator once found its API port taken while many other devnets were starting. |
+
+## Leads from the tests of release 0.5.0
+
+Independent testers (models) reported these.
+
+| Area | Lead |
+|---|---|
+| Relayer | By reading, `relayer --once` may end early behind a gateway whose cache lags. |
+| Waits | One run with a retention had two late waits, and a refund whose status never had `declined`. |
+| Statements | By reading, a REST statement's cursor does not bind the order or the memo filter. |
+| Command line | `deposits --cursor ""` is refused, and `multisig sequence` needs both ledgers. |
+| Go SDK | By reading, one outage while `PayAll` builds a transaction blocks its later entries. |
+| Go SDK | Through a lagging gateway, a submission may get `obsolete_version`. |
+| Archive | `archive verify` ignores the manifest's checksum. It passed a manifest whose end was flipped from 384 to 380, and checked only 380 blocks. |
+| Archive | A gateway still had a damaged hash of level 6 after 2.5 minutes and one restart. A validator repaired the same damage in 90 s. |
+| Archive | From a mirror without `archive.json`, a gateway of an upgraded network restored only one of two copied batches within 45 s. |
+| Proofs | By reading, `verify` calls a set retired that has only grown threefold, and its advice to download the proof again does not suit a past balance. |
+| Monitoring | With an evaluation interval of 15 s, the stall alert fired after 133 s. The guide says 2 minutes. |
