@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/externalsigner"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -47,6 +48,11 @@ func testCancelsInDenomOfSigner(t *testing.T, w *testWallet) {
 	w.addFunds(w.network.Kestrel, "ukes", 100)
 	r := w.startReplica("custody.db", "ledgers = ['kestrel']")
 	require.Equal(t, "cancelled", r.awaitOutcome(http.MethodDelete, "unknown", ""))
+	r.stop()
+
+	// The signer refuses the only denom that the wallet has on Osprey.
+	r = w.startReplica("custody.db", "")
+	require.Equal(t, "cancelled", r.awaitOutcome(http.MethodDelete, "both", ""))
 }
 
 func testCancelsOnFundedLedger(t *testing.T, funded *testWallet) {
@@ -61,4 +67,39 @@ func testCancelsOnFundedLedger(t *testing.T, funded *testWallet) {
 		require.Equal(t, "cancelled", r.awaitOutcome(http.MethodDelete, id, ""))
 		require.Equal(t, "osprey", r.getObject("/v1/withdrawals/" + id)["ledger"])
 	}
+}
+
+// requireIDClosed signs as an SDK of release 0.4.0 does, without any lookup.
+func (w *testWallet) requireIDClosed(ledger *client.Ledger, denom, id string) {
+	signed, err := ledger.SignSend(w.t.Context(), w.key, client.PaymentRequest{ID: id, Receiver: w.formatReceiver(ledger.ID()), Denom: denom, Amount: protocol.NewAmount(60)})
+	require.NoError(w.t, err)
+	rejections, err := ledger.Submit(w.t.Context(), signed)
+	require.NoError(w.t, err)
+	require.Equal(w.t, protocol.CodePaymentIDUsed, protocol.GetRejectionCode(rejections[0]), "%s on %s", id, ledger.ID())
+}
+
+func testCancelsOnEachPayingLedger(t *testing.T, w *testWallet) {
+	kestrel, osprey := w.network.Kestrel, w.network.Osprey
+	r := w.startReplica("custody.db", "")
+	require.Equal(t, "paid", r.awaitOutcome(http.MethodPut, "home", w.buildBody("kestrel", "kestrel", 1)))
+	r.startWithdrawal("stored", w.buildBody("kestrel", "kestrel", 150_000))
+	for _, id := range []string{"stored", "Unknown"} {
+		require.Equal(t, "cancelled", r.awaitOutcome(http.MethodDelete, id, ""))
+		w.requireIDClosed(kestrel, "uusd", id)
+		w.requireIDClosed(osprey, "uosp", id)
+	}
+	r.stop()
+
+	// The home ledger does not pay, and another program has cancelled an ID only there.
+	_, err := kestrel.CancelPayment(t.Context(), w.signer, client.CancelRequest{ID: "foreign", FeeDenom: "uusd"})
+	require.NoError(t, err)
+	r = w.startReplica("new.db", "ledgers = ['osprey']")
+	status, _ := r.repeatRequest(http.MethodGet, "/v1/withdrawals/foreign", "")
+	require.Equal(t, http.StatusNotFound, status)
+	require.Equal(t, "cancelled", r.awaitOutcome(http.MethodPut, "foreign", w.buildBody("osprey", "osprey", 60)))
+	require.Equal(t, "cancelled", r.awaitOutcome(http.MethodDelete, "later", ""))
+	for _, id := range []string{"foreign", "later"} {
+		w.requireIDClosed(osprey, "uosp", id)
+	}
+	w.requireReceived(1)
 }

@@ -73,16 +73,11 @@ func testFindsPaymentsMadeDuringSignerOutage(t *testing.T, w *testWallet) {
 
 // An offline signer, or an SDK of release 0.4.0, signs the exact spelling without any lookup.
 func testClosesExactSpelling(t *testing.T, w *testWallet) {
-	ledger := w.network.Kestrel
 	r := w.startReplica("custody.db", dailyLimitSettings)
 	require.Equal(t, "paid", r.awaitOutcome(http.MethodPut, "Paid", w.buildBody("kestrel", "kestrel", 60)))
 	require.Equal(t, "cancelled", r.awaitOutcome(http.MethodDelete, "Cancelled", ""))
 	for _, id := range []string{"Paid", "Cancelled"} {
-		signed, err := ledger.SignSend(t.Context(), w.key, client.PaymentRequest{ID: id, Receiver: w.formatReceiver("kestrel"), Denom: "uusd", Amount: protocol.NewAmount(60)})
-		require.NoError(t, err)
-		rejections, err := ledger.Submit(t.Context(), signed)
-		require.NoError(t, err)
-		require.Equal(t, protocol.CodePaymentIDUsed, protocol.GetRejectionCode(rejections[0]), id)
+		w.requireIDClosed(w.network.Kestrel, "uusd", id)
 	}
 	r.stop()
 

@@ -63,8 +63,8 @@ func (c *cell) isPromised() bool {
 	case c.first.LedgerID != c.second.LedgerID && c.state == statePending:
 		return isExclusive(first) && isExclusive(second)
 	case c.first.LedgerID != c.second.LedgerID:
-		// The service selects the ledger of a cancel, and the SDKs' IDs are per ledger.
-		return (isExclusive(second) || second == programCommand) && (c.state != stateCancelled || first != programCustody)
+		// The SDKs' IDs are per ledger, but the service cancels on both.
+		return isExclusive(second) || second == programCommand || (c.state == stateCancelled && first == programCustody)
 	case first == programOldPayout && c.hasTwoSpellings():
 		return isExclusive(second) || (c.state != statePending && second != programOldSDK)
 	default:

@@ -88,15 +88,15 @@ func (s *Service) admitRequests(ctx context.Context, calls []*call[request, *Wit
 
 func (s *Service) buildCandidates(ctx context.Context, calls []*call[request, *Withdrawal]) []*candidate {
 	rows := make([]*Withdrawal, len(calls))
-	getCancelLedgerID := sync.OnceValue(func() string { return s.selectCancelLedger(ctx) })
+	getCancelTokens := sync.OnceValue(func() []token { return s.rankCancelTokens(ctx) })
 	for index, c := range calls {
 		row := &Withdrawal{ID: c.input.id, Content: c.input.content, Progress: Progress{State: StatePending}, acceptTime: time.Now()}
 		if rows[index] = row; row.isEmpty() {
-			row.Ledger, row.IsCancelRequested = getCancelLedgerID(), true
+			row.Ledger, row.IsCancelRequested = selectCancelLedger(getCancelTokens(), nil), true
 		}
 	}
 	candidates := make([]*candidate, len(calls))
-	for index, result := range s.finder.findUnstored(ctx, rows) {
+	for index, result := range s.findUnstored(ctx, rows) {
 		row, u := rows[index], result.use
 		c := &candidate{call: calls[index], key: BuildKey(row.ID), row: row, isOpen: result.state == paytext.StateOpen}
 		switch candidates[index] = c; {

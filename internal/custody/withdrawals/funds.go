@@ -115,26 +115,3 @@ func (p *payer) listFeeDenoms(balances client.Balances) []string {
 	}
 	return append(listed, others...)
 }
-
-// selectCancelLedger returns the ledger that cancels an ID without content. That is the key's home ledger, on which it needs a fee
-// in any case. Without one, it is the paying ledger on which the hot wallet can pay the most fees, so a stranger's dust does not select it.
-func (s *Service) selectCancelLedger(ctx context.Context) string {
-	if homeID, _ := s.finder.resolvers[s.policy.ledgerIDs[0]].FindHome(ctx); homeID != "" {
-		return homeID
-	}
-	selectedID, highestCount := s.policy.ledgerIDs[0], new(big.Int)
-	for _, ledgerID := range s.policy.ledgerIDs {
-		ledger := s.payers[ledgerID].ledger
-		balances, _ := ledger.GetBalances(ctx, s.hotAddress) // A cancellation that has to wait selects its ledger again.
-		for _, coin := range balances.Coins {
-			fee, err := ledger.GetPaymentFee(ctx, coin.Denom)
-			if err != nil || fee.IsZero() {
-				continue
-			}
-			if count := new(big.Int).Div(convertAmount(coin.Amount), convertAmount(fee)); count.Cmp(highestCount) > 0 {
-				selectedID, highestCount = ledgerID, count
-			}
-		}
-	}
-	return selectedID
-}

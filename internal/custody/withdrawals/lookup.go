@@ -57,6 +57,8 @@ type finding struct {
 	use *use
 	// otherLedgerID names the other ledger if that has the cancellation of paytext.StateClosing, or the open slot of paytext.StateReserved.
 	otherLedgerID string
+	// cancelLedgerID is set by confirmCancellations, to the ledger that must cancel the ID next.
+	cancelLedgerID string
 	// err is set in paytext.StateUnknown and paytext.StateReserved, and has the status of a response.
 	err error
 }
@@ -158,7 +160,7 @@ func (f *finder) convertVerdict(ledgerID string, verdict paytext.Verdict, record
 }
 
 // findUnstored is findUses for withdrawals that have no row, each of which names its paying ledger. No transaction of this service
-// pays them, so a cancellation that is final for the other ledger is final for them too.
+// pays them, so a refund or a cancellation that is final for the other ledger needs no transaction on theirs.
 func (f *finder) findUnstored(ctx context.Context, withdrawals []*Withdrawal) []finding {
 	findings := make([]finding, len(withdrawals))
 	findGrouped := func(getLedgerID func(index int) string, applyResult func(index int, result finding)) {
@@ -204,7 +206,7 @@ func (s *Service) lookUpUnknownIDs(ctx context.Context, calls []*call[string, *W
 	for index, c := range calls {
 		withdrawals[index] = &Withdrawal{ID: c.input, Content: Content{Ledger: s.policy.ledgerIDs[0]}}
 	}
-	for index, result := range s.finder.findUnstored(ctx, withdrawals) {
+	for index, result := range s.findUnstored(ctx, withdrawals) {
 		switch c := calls[index]; {
 		case result.isDecided():
 			c.output = &Withdrawal{ID: c.input, Content: result.use.Content, Progress: result.use.Progress}

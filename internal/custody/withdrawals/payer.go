@@ -50,9 +50,18 @@ type task struct {
 	payment client.TrackedPayment
 	// denom is that of the latest payment, which for a cancellation is the denom of its fee.
 	denom string
+	// refusedTokens has the fees in which the signer has refused the cancellation.
+	refusedTokens []token
 	// isFollower is set in the task that follows the transfer which used the ID. status is that of the transfer, if it has a payment ID.
 	isFollower bool
 	status     *client.Status
+}
+
+// recordRefusal adds the denom of a cancellation to refusedTokens if err is the signer's refusal.
+func (t *task) recordRefusal(ledgerID string, err error) {
+	if fee := (token{ledgerID, t.denom}); t.isCancel && errors.Is(err, protocol.ErrSignerRefused) && !slices.Contains(t.refusedTokens, fee) {
+		t.refusedTokens = append(t.refusedTokens, fee)
+	}
 }
 
 type payer struct {
@@ -185,8 +194,12 @@ func (p *payer) checkTasks(ctx context.Context, tasks []*task, tipHeight uint64)
 	for index, t := range tasks {
 		rows[index] = &t.accepted
 	}
-	getCancelLedgerID := sync.OnceValue(func() string { return p.selectCancelLedger(ctx) })
-	for index, result := range p.finder.findUses(ctx, p.ledger.ID(), rows) {
+	getCancelTokens := sync.OnceValue(func() []token { return p.rankCancelTokens(ctx) })
+	findings := p.finder.findUses(ctx, p.ledger.ID(), rows)
+	p.confirmCancellations(ctx, findings, func(index int) cancelSearch {
+		return cancelSearch{row: rows[index], mayBeSigned: !rows[index].isEmpty(), refusedTokens: tasks[index].refusedTokens}
+	})
+	for index, result := range findings {
 		t := tasks[index]
 		t.dueHeight, t.limitFailure = 0, nil
 		if result.state == paytext.StateOpen {
@@ -199,13 +212,17 @@ func (p *payer) checkTasks(ctx context.Context, tasks []*task, tipHeight uint64)
 			p.payers[result.otherLedgerID].releaseTask(t)
 		case result.err != nil:
 			p.holdTask(t, result.err)
+		case result.cancelLedgerID != "" && !p.isObsolete(t):
+			t.isCancel = true
+			t.isCancelRequested.Store(true)
+			p.payers[result.cancelLedgerID].releaseTask(t)
 		case result.state == paytext.StateClosing && (t.isCancel || t.isFollower):
 			t.isCancel = true
 			p.releaseTask(t)
 		case result.state == paytext.StateClosing && p.tracker.getState(t.item) == StatePending:
 			p.cancelItem(t.item)
 		case t.accepted.isEmpty():
-			p.payers[getCancelLedgerID()].releaseTask(t)
+			p.payers[selectCancelLedger(getCancelTokens(), t.refusedTokens)].releaseTask(t)
 		case t.mayBePooled:
 			// Endpoints throttle a sender that replaces many pooled transactions.
 			t.mayBePooled, t.dueHeight = false, tipHeight+1
@@ -362,8 +379,9 @@ func (p *payer) followInclusions(ctx context.Context) (err error) {
 			}
 			switch p.reservations.releaseCost(t); {
 			case result.Status.Included.Height == 0:
+				t.recordRefusal(p.ledger.ID(), result.Err)
 				p.holdTask(t, result.Err)
-			case t.hasNoEarlierPayment.Load():
+			case t.hasNoEarlierPayment.Load() && result.Status.State != client.StateCancelled:
 				p.applyUse(t, newUse(p.ledger, result.Status))
 			default:
 				p.held.pushTasks(t)

@@ -10,6 +10,7 @@
 //
 //  1. admission.go looks the ID up on the ledgers (lookup.go), applies the limits (policy.go, daily.go) and inserts the row.
 //  2. payer.go signs and submits, proves the transaction that used the ID, and then follows a transfer to its outcome.
+//     cancellation.go decides when an ID is cancelled.
 //  3. tracker.go stores the progress, and appends an event for a final state.
 //
 // replica.go detects a loss of writes, and decides when admission may resume. takeover.go moves the rows of a dead replica, and
