@@ -2,12 +2,15 @@ package gateway
 
 import (
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -26,8 +29,8 @@ import (
 // nginxPaths keeps nginx inside its prefix directory.
 const nginxPaths = "client_body_temp_path body; proxy_temp_path proxy; fastcgi_temp_path fastcgi; uwsgi_temp_path uwsgi; scgi_temp_path scgi;"
 
-// startNginx serves the shipped configuration in front of gatewayURL.
-func startNginx(t *testing.T, gatewayURL string) *testGateway {
+// startNginx serves the shipped configuration in front of gatewayURL. edits are pairs of a text and its replacement.
+func startNginx(t *testing.T, gatewayURL string, edits ...string) *testGateway {
 	executable := testprogram.FindExecutable(t, "nginx")
 	port, releasePort, err := devnet.ReservePorts(2)
 	require.NoError(t, err)
@@ -47,7 +50,7 @@ func startNginx(t *testing.T, gatewayURL string) *testGateway {
 		"127.0.0.1:7302", strings.TrimPrefix(gatewayURL, "http://"),
 		"listen 443 ssl http2", fmt.Sprint("listen 127.0.0.1:", port),
 		"listen 8443", fmt.Sprint("listen 127.0.0.1:", port+1),
-	).Replace(string(shipped))
+	).Replace(strings.NewReplacer(edits...).Replace(string(shipped)))
 	path := filepath.Join(t.TempDir(), "nginx.conf")
 	require.NoError(t, os.WriteFile(path, []byte(configuration), 0o600))
 	command := exec.CommandContext(t.Context(), executable, "-e", "stderr", "-p", filepath.Dir(path), "-c", path)
@@ -97,6 +100,51 @@ func TestNginxDoesNotTakeAResponseFasterThanItsClient(t *testing.T) {
 	}))
 	defer response.Body.Close()
 	require.Less(t, <-writtenCounts, responseBytes/2)
+}
+
+// The gateway cannot tell whose request a connection carries before it accepts that, so it would shed all clients alike.
+func TestNginxLimitsTheRequestsThatOneClientAbandons(t *testing.T) {
+	t.Parallel()
+	const requestCount, burst, rate = 150, 40, 20
+	var forwardedCount atomic.Int64
+	upstream := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { forwardedCount.Add(1) }))
+	defer upstream.Close()
+	// The shipped limits are divided by 100, so that a slow machine exceeds them too.
+	proxied := startNginx(t, upstream.URL, "rate=2000r/s", fmt.Sprintf("rate=%dr/s", rate), "burst=4000 delay=500", fmt.Sprintf("burst=%d delay=5", burst))
+	sendRequest := func(source net.IP, timeout time.Duration) (statusCode int, header http.Header) {
+		dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: source}}
+		sender := http.Client{Timeout: timeout, Transport: &http.Transport{DialContext: dialer.DialContext, DisableKeepAlives: true}}
+		response, err := sender.Get(proxied.url)
+		if err != nil {
+			return 0, nil
+		}
+		_ = response.Body.Close()
+		return response.StatusCode, response.Header
+	}
+	flooder, wallet := net.IPv4(127, 66, 0, 1), net.IPv4(127, 66, 0, 2)
+	isWalletServed := func() bool {
+		statusCode, _ := sendRequest(wallet, time.Minute)
+		return statusCode == http.StatusOK
+	}
+	require.NoError(t, poll.WaitUntil(newTestContext(t), 20*time.Millisecond, isWalletServed))
+
+	startTime := time.Now()
+	var refusal atomic.Pointer[http.Header]
+	for refusal.Load() == nil {
+		var requests sync.WaitGroup
+		for range requestCount {
+			requests.Go(func() {
+				if statusCode, header := sendRequest(flooder, time.Second); statusCode == http.StatusTooManyRequests {
+					refusal.Store(&header)
+				}
+			})
+		}
+		requests.Wait()
+		require.LessOrEqual(t, float64(forwardedCount.Load()), burst+rate*time.Since(startTime).Seconds())
+	}
+	require.Equal(t, "1", refusal.Load().Get("Retry-After"))
+	require.Equal(t, "*", refusal.Load().Get("Access-Control-Allow-Origin"))
+	require.True(t, isWalletServed())
 }
 
 // testNginx reads each stream's first state before the transfer is submitted, which buffering would prevent.
