@@ -21,11 +21,14 @@ func (r *rivals) addTransaction(transaction *ledger.Transaction) {
 	}
 }
 
-// recordRival records a transaction that is not the first to reserve its payment ID. It ignores one without an ID, and one
-// that merely races with the reserved one.
+// recordRival records a transaction that is not the first to reserve its payment ID. It ignores one without an ID, one
+// that merely races with the reserved one, and one that the sender's whole balance cannot pay.
 func (r *reservations) recordRival(transaction *ledger.Transaction) {
 	key, reserved := transaction.PaymentKey(), r.findPayment(transaction)
 	if key == nil || (reserved != nil && !transaction.CanReplace(&reserved.latest) && !reserved.latest.CanReplace(transaction)) {
+		return
+	}
+	if r.state.CheckFunds(transaction, r.state.GetBalance(transaction.Sender, r.state.GetDebitKey(transaction).Denom)) != nil {
 		return
 	}
 	if r.rivals[*key] == nil {
@@ -40,9 +43,10 @@ func (r *reservations) recordRival(transaction *ledger.Transaction) {
 // inheritRivals keeps the rivals of the payments that are still pooled. A block can skip a replacement that precedes its
 // sender's previous account sequence, and its bundle then leaves the pool.
 func (r *reservations) inheritRivals(previous *reservations) {
-	for _, inherited := range previous.rivals {
+	for key, inherited := range previous.rivals {
+		isPooled := r.payments.find(key) != nil || r.rivals[key] != nil
 		for _, transaction := range []*ledger.Transaction{inherited.cancel, inherited.payment} {
-			if transaction != nil && r.findPayment(transaction) != nil && checkState(r.state, transaction, true).rejection == nil {
+			if transaction != nil && isPooled && checkState(r.state, transaction, true).rejection == nil {
 				r.recordRival(transaction)
 			}
 		}

@@ -89,6 +89,27 @@ func TestReplacementExecutesInsteadOfItsPayment(t *testing.T) {
 			c.receiveFrom(2, first, c.addSequence(0, c.signPayment("17", 5, 0), 1))
 			return [][]byte{first, cancel}
 		},
+		"payment whose funds another has reserved": func(c *cluster) [][]byte {
+			cancel, other := c.signCancel("17", 4), c.signPayment("18", wholeBalance*2/3, 0)
+			c.receiveFrom(1, other)
+			c.receiveFrom(2, c.signPayment("17", wholeBalance*2/3, 3*ledgertest.PaymentFee), c.signWithFee(1, 1, 4)[0])
+			c.receiveFrom(2, cancel)
+			return [][]byte{cancel, other}
+		},
+		"payment and cancel whose funds another has reserved": func(c *cluster) [][]byte {
+			cancel := c.signCancel("17", 4)
+			c.receiveFrom(1, c.signTransfers(0, 1, wholeBalance)...)
+			c.receiveFrom(2, c.signPayment("17", 5, 3*ledgertest.PaymentFee), c.signWithFee(1, 1, 4)[0])
+			c.receiveFrom(2, cancel)
+			return [][]byte{cancel}
+		},
+		"cancel beside one that the balance cannot pay": func(c *cluster) [][]byte {
+			cancel := c.signCancel("17", 1)
+			c.receiveFrom(1, c.signPayment("17", 5, 0))
+			c.receiveFrom(1, cancel)
+			c.receiveFrom(2, c.signCancel("17", wholeBalance))
+			return [][]byte{cancel}
+		},
 		"bundles that cancel each other's payments": func(c *cluster) [][]byte {
 			cancels := [][]byte{c.signCancel("17", 1), c.signCancel("18", 1)}
 			c.receiveFrom(1, c.signPayment("17", 5, 0), cancels[1])
