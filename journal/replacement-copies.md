@@ -26,7 +26,7 @@ the ID for another transaction.
 ## Cost
 
 A block with a cancel has one more small body, which voters fetch unless it equals the cancel's own bundle. The cancel's original is skipped as a duplicate, or left out.
-Cancelling tens of thousands of payments in one block counts toward the voters' limit of unexpected bytes, 4 MiB per core, unless the draft has announced the copies. That was not measured.
+Large copies at first [exceeded the voters' limit of unexpected bytes](bugs/sequenced-cancels-make-voters-reject-block.md), so a voter now builds them itself in that case.
 While any replacement is pooled, the builder reads the transactions of its sender's shard, one in 32, before it executes them.
 
 ## Test

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/proofrelay/proofrelay/internal/ledger/paymentlog"
@@ -43,6 +44,14 @@ func (b *ProposalBuilder) hasUsedPaymentID(transaction *Transaction) (found bool
 		_, found = b.block.shards[getShardIndex(&transaction.Sender)].paymentKeys.Find(*key)
 	}
 	return found
+}
+
+// ListCopies returns the bundles of copies that a proposal on top of s executes among candidates, if it has replacements.
+func (s *State) ListCopies(candidates []*Bundle, replacements []*Transaction) []*Bundle {
+	builder := s.StartProposal(ProposalOptions{})
+	builder.SetReplacements(replacements)
+	_, isInserted := builder.insertReplacements(candidates)
+	return slices.Collect(maps.Keys(isInserted))
 }
 
 // insertReplacements returns candidates with the bundles of copies among them, and the set of those bundles.

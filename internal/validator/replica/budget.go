@@ -18,7 +18,8 @@ import (
 // during the slot. Any other bundle is unexpected. A valid block of those takes 2 cores about one block
 // interval to verify, so a validator prevotes nil before it fetches them. That is no validity rule: a nil
 // prevote is always safe, and a block that the others commit is applied (journal/proposal-budget.md).
-// An honest proposer's pool knows what the voters have, and offers no more than they accept.
+// An honest proposer's pool knows what the voters have, and offers no more than they accept. Its builder adds the copies
+// of replacements, which a voter derives from its own pool.
 const (
 	// A proposer that withholds a body loses its round after minFetchTimeout, plus fetchTimePerByte for
 	// each byte of the block's bodies.
@@ -29,6 +30,9 @@ const (
 // maxShortageUnexpectedBytes replaces the limit during a disk shortage, and announcing a bundle then does not make it expected.
 // A proposer could otherwise fill the disks with payments of its own. It has room for a governance operation in transit.
 const maxShortageUnexpectedBytes = protocol.MaxTransactionSize + binary.MaxVarintLen32
+
+// maxCopyAllowanceMultiple bounds what the copies of replacements add to the limit. Verifying more would take longer than a round.
+const maxCopyAllowanceMultiple = 2
 
 var errUnexpectedBundles = errors.New("too many bundles were neither pooled nor announced in time")
 
@@ -95,12 +99,38 @@ func (r *Replica) checkUnexpectedBundles(
 	// Only pooled bundles raise the limit, because the proposer alone decides what it announces.
 	maxBytes += r.sumDistinctPooledSizes(bundles) / bodies.PooledPerUnexpectedByte
 	if unexpectedBytes > maxBytes && !hasShortage {
-		unexpectedBytes = r.sumUnpooledSizes(bundles[r.prefix.Load().countExecuted(parent, proposer, bundles):])
+		bundles = bundles[r.prefix.Load().countExecuted(parent, proposer, bundles):]
+		unexpectedBytes = r.sumUnpooledSizes(bundles)
+	}
+	if unexpectedBytes > maxBytes {
+		maxBytes += min(r.adoptCopies(parent, bundles), maxCopyAllowanceMultiple*r.maxUnexpectedBytes)
+		unexpectedBytes = r.sumUnpooledSizes(bundles)
 	}
 	if unexpectedBytes > maxBytes {
 		return fmt.Errorf("%w: they have %d bytes, expected at most %d", errUnexpectedBundles, unexpectedBytes, maxBytes)
 	}
 	return nil
+}
+
+// adoptCopies builds the copies that the pool's replacements require, and caches those that are among bundles, which then count
+// as pooled. It returns the size of the others. An honest proposer has similar ones if it has selected other replacements.
+func (r *Replica) adoptCopies(parent *ledger.State, bundles []protocol.BlockItem) (unmatchedBytes int) {
+	replacements := r.options.Mempool.ListReplacements()
+	if len(replacements) == 0 {
+		return 0
+	}
+	isProposed := make(map[protocol.BodyReference]bool, len(bundles))
+	for _, item := range bundles {
+		isProposed[item.Reference] = true
+	}
+	for _, copied := range parent.ListCopies(r.options.Mempool.ListCandidates(), replacements) {
+		if isProposed[copied.Reference] {
+			r.options.Bodies.AddBundle(copied)
+		} else {
+			unmatchedBytes += copied.Reference.Size
+		}
+	}
+	return unmatchedBytes
 }
 
 // selectForPrefixStep returns the first bundles whose unpooled part reaches half the limit, or all of them.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -112,6 +113,54 @@ func TestProposerCannotFillItsBlockDuringADiskShortage(t *testing.T) {
 		require.False(t, f.isAccepted(f.pooled))
 		require.Zero(t, f.verifier.VerifiedCount())
 	})
+}
+
+// A cancel of the last sequence of a bundle makes the proposer copy all the others in front of it.
+func TestCopiesOfPooledReplacementsAreExpected(t *testing.T) {
+	for name, test := range map[string]struct {
+		// The follower has the proposer's cancel, another one of the same payment, or none.
+		followerCancelIndex int
+		// limitDivisor makes the follower's limit a fraction of the pooled bundle.
+		limitDivisor          int
+		isExpectedAccepted    bool
+		expectedVerifiedCount uint64
+	}{
+		"same cancel":                      {0, 10, true, 0},
+		"other cancel":                     {1, 2, true, 20},
+		"other cancel, far over the limit": {1, 10, false, 0},
+		"no cancel":                        {2, 2, false, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newDraftFixture(t)
+			signSequenced := func(operation protocol.Operation, number uint64) protocol.SignedTransaction {
+				transaction := f.BuildTransaction(operation)
+				transaction.PaymentID = protocol.DerivePaymentID(fmt.Sprint(number))
+				transaction.Sequence = &protocol.AccountSequence{Number: number, ValidFromHeight: 1}
+				return transaction.Sign(ledgertest.DeriveAccountKey(0))
+			}
+			var chain []protocol.SignedTransaction
+			for number := range uint64(20) {
+				chain = append(chain, signSequenced(f.BuildPayment(1), number))
+			}
+			f.pooled = []*ledger.Bundle{f.BuildBundle(chain...)}
+			f.follower.options.Bodies.AddBundle(f.pooled[0])
+			f.follower.maxUnexpectedBytes = f.pooled[0].Reference.Size / test.limitDivisor
+			otherCancel := f.BuildCancel()
+			otherCancel.Fee = protocol.NewAmount(ledgertest.PaymentFee + 1)
+			cancels := f.BuildBundle(signSequenced(f.BuildCancel(), 19), signSequenced(otherCancel, 19)).Transactions
+			replacements := [][]*ledger.Transaction{{&cancels[0]}, {&cancels[1]}, nil}
+
+			f.replacements = replacements[0]
+			builder := f.State().StartProposal(ledger.ProposalOptions{})
+			builder.SetReplacements(f.replacements)
+			copies, _ := builder.AddBundles(f.pooled)
+			require.Len(t, copies, 1)
+			f.proposer.options.Bodies.AddBundle(copies[0])
+			f.replacements = replacements[test.followerCancelIndex]
+			require.Equal(t, test.isExpectedAccepted, f.isAccepted(copies))
+			require.EqualValues(t, test.expectedVerifiedCount, f.verifier.VerifiedCount())
+		})
+	}
 }
 
 func TestPooledBundlesRaiseTheLimitByAQuarter(t *testing.T) {
