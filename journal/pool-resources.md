@@ -12,6 +12,7 @@ The pool weighed a transaction by its scarcest resource, and had one rate and on
 | Buckets and a capacity for each of the ledger's five resources | Chosen. A sender's level still comes from its scarcest resource, as in dominant resource fairness, so a transaction needs one sketch update. |
 
 Requests are still admitted whole. What one fee class has beyond its limit is no longer counted against a higher one, nor what heavy senders have beyond theirs against light ones.
+That alone let [a backlog of openings](bugs/pooled-openings-refuse-other-senders.md) grow with each fee class, and count as other senders' transactions.
 Plain payments, payments with an ID and all others get separate bundles, because a proposer repacks every bundle that needs a used-up resource.
 
 ## Admission without payment

@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"slices"
 	"time"
 
 	"github.com/proofrelay/proofrelay/internal/ledger"
@@ -30,21 +31,56 @@ func (s *resourceSet) addUsed(weights ledger.Weights) {
 	}
 }
 
-// usage is a sum of entries. Its weights count only the reserved transactions, since no others take room in a block.
+// demand is the weights of reserved transactions, since no others take room in a block.
+type demand struct {
+	total, heavy ledger.Weights
+	byFeeClass   [feeClassCount]ledger.Weights
+}
+
+// usage is a sum of entries.
 type usage struct {
-	total, heavy                ledger.Weights
-	byFeeClass                  [feeClassCount]ledger.Weights
-	transactionCount, byteCount int
+	// demand is the sum of byScarcest, without what waits for another resource. A backlog of one resource thus takes no more
+	// of the others than a block of it does. updateDemand computes it.
+	demand
+	// byScarcest divides the entries by the resource of which they take most.
+	byScarcest                                 [ledger.ResourceCount]demand
+	reservedCount, transactionCount, byteCount int
 }
 
 func (u *usage) addEntry(added *entry) {
-	u.total.Add(added.reserved)
-	u.byFeeClass[added.feeClass].Add(added.reserved)
+	part := &u.byScarcest[slices.Index(added.reserved[:], slices.Max(added.reserved[:]))]
+	part.total.Add(added.reserved)
+	part.byFeeClass[added.feeClass].Add(added.reserved)
 	for resource, weight := range added.heavy {
-		u.heavy[resource] += min(weight, added.reserved[resource])
+		part.heavy[resource] += min(weight, added.reserved[resource])
 	}
+	u.reservedCount += added.reserved[ledger.TransactionResource]
 	u.transactionCount += len(added.transactions)
 	u.byteCount += added.byteCount
+}
+
+// updateDemand must follow the changes of p.usage. It requires p.mutex.
+func (p *Pool) updateDemand() {
+	sum := &p.usage.demand
+	*sum = demand{}
+	for scarcest := range p.usage.byScarcest {
+		part := &p.usage.byScarcest[scarcest]
+		if part.total[scarcest] == 0 {
+			continue
+		}
+		blockShare := min(1, float64(p.reservations.limits.MaxTransactions)/float64(part.total[scarcest]))
+		for resource := range sum.total {
+			share := blockShare
+			if resource == scarcest {
+				share = 1
+			}
+			sum.total[resource] += int(share * float64(part.total[resource]))
+			sum.heavy[resource] += int(share * float64(part.heavy[resource]))
+			for feeClass := range sum.byFeeClass {
+				sum.byFeeClass[feeClass][resource] += int(share * float64(part.byFeeClass[feeClass][resource]))
+			}
+		}
+	}
 }
 
 // capacity is the weight of one resource at which the pool refuses the lowest fee, before the lower bound of minCapacity.
@@ -95,8 +131,32 @@ func (u *usage) getRoom(base capacity, level shedding.Level, resource int) int {
 	return base.getClassLimit(level.FeeClass) - counted
 }
 
-// hasPeerRoom reports whether the pool has memory for another bundle of source. It requires p.mutex.
+// lacksRoom reports whether the pool is too full for a group of level. weights is the sum of the group and of the earlier ones
+// of its request. It requires p.mutex.
+//
+// Only a request that finds a resource below its limit may exceed that limit. Each fee class could otherwise add a whole
+// request at each validator.
+func (p *Pool) lacksRoom(level shedding.Level, resources resourceSet, weights ledger.Weights, unverifiedWeight int) bool {
+	duration := p.getCapacityDuration(p.options.Now())
+	for resource, isUsed := range resources {
+		if !isUsed {
+			continue
+		}
+		base, requiredWeight := p.limits.getCapacity(resource, duration), 1
+		if p.usage.total[resource] >= base.getClassLimit(level.FeeClass) {
+			requiredWeight = weights[resource]
+		}
+		if p.usage.getRoom(base, level, resource) < unverifiedWeight+requiredWeight {
+			return true
+		}
+	}
+	return false
+}
+
+// hasPeerRoom reports whether the pool has memory for another bundle of source. Transactions that wait for a scarce resource
+// may take as much again as the others. It requires p.mutex.
 func (p *Pool) hasPeerRoom(source *origin) bool {
 	return p.usage.total[ledger.TransactionResource]+source.unverifiedWeight < p.limits.peerCapacity &&
+		p.usage.reservedCount < 2*p.limits.peerCapacity &&
 		p.usage.byteCount < max(minPeerBytes, bytesPerPeerTransaction*p.limits.peerCapacity)
 }

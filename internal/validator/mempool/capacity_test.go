@@ -28,6 +28,13 @@ func (c *cluster) signOpening(accountIndex int, feeMultiple uint64) []byte {
 	return c.SignOperation(accountIndex, &protocol.OpenChannel{FeeDenom: "ukes", Fee: protocol.NewAmount(feeMultiple * ledgertest.MinimumFee)})
 }
 
+func (c *cluster) signOpenings(accountIndex, count int, feeMultiple uint64) (openings [][]byte) {
+	for range count {
+		openings = append(openings, c.signOpening(accountIndex, feeMultiple))
+	}
+	return openings
+}
+
 func TestUsedUpResourceRefusesOnlyItsOwnUsers(t *testing.T) {
 	const firstOpener, openerCount = 8, 3000
 	c, pool, advanceClock := newTimedCluster(t, 8000, firstOpener+openerCount)
@@ -50,13 +57,54 @@ func TestUsedUpResourceRefusesOnlyItsOwnUsers(t *testing.T) {
 	}
 }
 
+func TestBacklogOfOneResourceTakesNoRoomFromOthers(t *testing.T) {
+	c, pool, advanceClock := newTimedCluster(t, 1000, 0)
+	pool.limits.peerCapacity = 4000
+	for peerNumber := range byte(5) { // A block has room for 2,000 transactions, and 125 openings.
+		c.receiveFrom(1+peerNumber, c.signOpenings(0, 900, 1)...)
+	}
+	advanceClock(time.Minute) // The rates recover.
+	c.requireAccepted(pool, c.signTransfers(1, 300, 1)...)
+	pooledCount := pool.CountTransactions()
+	c.receiveFrom(1, c.signTransfers(2, 1, 1)...)
+	require.Equal(t, pooledCount+1, pool.CountTransactions(), "a peer's bundle was ignored")
+	require.Zero(t, estimateAfterFlush(pool))
+}
+
+func TestOnlyOneRequestExceedsTheCapacityOfAResource(t *testing.T) {
+	const requestSize = 2700 // Its weight exceeds the limit of every fee class.
+	t.Run("ascending fee classes", func(t *testing.T) {
+		c, pool, advanceClock := newTimedCluster(t, 20_000, 0)
+		c.requireAccepted(pool, c.signOpenings(0, 4000, 1)...)
+		advanceClock(1900 * time.Millisecond)
+		c.requireRefused(pool, "capacity", c.signOpenings(1, requestSize, 2)...)
+		c.requireAccepted(pool, c.signOpenings(2, 100, 2)...)
+	})
+	t.Run("concurrent requests", func(t *testing.T) {
+		c, pool, _ := newTimedCluster(t, 20_000, 0)
+		var requests []*submission
+		for accountIndex := range 2 {
+			encoded := c.signOpenings(accountIndex, requestSize, 1)
+			request, err := newSubmission(testAddress, encoded)
+			require.NoError(t, err)
+			request.parseTransactions(c.State(), encoded)
+			pool.screenTransactions(request)
+			request.checkTransactions(c.State())
+			requests = append(requests, request)
+		}
+		for _, request := range requests {
+			require.Len(t, request.transactions, requestSize)
+			pool.finishSubmission(request, slices.Repeat([]bool{true}, requestSize))
+		}
+		require.Equal(t, requestSize, pool.CountTransactions())
+		_, err := requests[1].buildResults()
+		require.ErrorContains(t, err, "capacity")
+	})
+}
+
 func TestExcessOfAHeavySenderLeavesRoomForLightOnes(t *testing.T) {
 	c, pool, advanceClock := newTimedCluster(t, 1000, 0)
-	var openings [][]byte
-	for range 3000 {
-		openings = append(openings, c.signOpening(0, 8))
-	}
-	c.requireAccepted(pool, openings...)
+	c.requireAccepted(pool, c.signOpenings(0, 3000, 8)...)
 	pool.flushBundles()
 	advanceClock(1500 * time.Millisecond)
 	c.requireAccepted(pool, c.signOpening(1, 1))

@@ -125,33 +125,28 @@ func (l *limits) lowerRate(name string, rate float64) {
 	}
 }
 
-// checkOverload returns the limit that forbids a transaction of level in request, which uses resources, or nil. It requires
-// p.mutex.
-func (p *Pool) checkOverload(request *submission, meter *shedding.Meter, level shedding.Level, resources resourceSet) *OverloadError {
+// checkOverload is the groupCheck before the verification of request. It requires p.mutex.
+func (p *Pool) checkOverload(
+	request *submission, meter *shedding.Meter, level shedding.Level, resources resourceSet, weights ledger.Weights,
+) *OverloadError {
 	l := &p.limits
 	if guard := p.options.DiskGuard; guard != nil && guard.RefusesSubmissions() {
 		return newOverloadError("disk_space", diskSpaceRetryDelay)
 	}
-	now := p.options.Now()
 	var rateDelay, shareDelay time.Duration
-	isFull := p.local.entryCount >= maxOriginBundles
-	// The unverified requests of other addresses do not count, because invalid ones cost nothing.
-	unverifiedWeight := l.clients.weights[request.clientAddress]
-	duration := p.getCapacityDuration(now)
 	for resource, isUsed := range resources {
 		if isUsed {
 			rateDelay = max(rateDelay, meter.GetRetryDelay(level, resource))
 			shareDelay = max(shareDelay, meter.GetShareDelay(level, resource))
-			isFull = isFull || p.usage.getRoom(l.getCapacity(resource, duration), level, resource) <= unverifiedWeight
 		}
 	}
 	switch {
 	case rateDelay > 0:
 		l.recordRefusal()
 		return newOverloadError(l.rateName, rateDelay)
-	case isFull:
-		l.recordRefusal()
-		return newOverloadError("capacity", p.options.Schedule.GetNextSlotTime(now).Sub(now))
+	// The unverified requests of other addresses do not count, because invalid ones cost nothing.
+	case p.local.entryCount >= maxOriginBundles || p.lacksRoom(level, resources, weights, l.clients.weights[request.clientAddress]):
+		return p.refuseForCapacity()
 	case request.sendDelay > 2*maxSendDelay || (level.IsHeavy() && request.sendDelay > maxSendDelay):
 		l.recordRefusal()
 		return newOverloadError("dissemination", 0)
@@ -161,6 +156,22 @@ func (p *Pool) checkOverload(request *submission, meter *shedding.Meter, level s
 		return newOverloadError("signature_backlog", 0)
 	}
 	return nil
+}
+
+// recheckCapacity is the groupCheck after the verification of a request. It requires p.mutex.
+func (p *Pool) recheckCapacity(_ *submission, _ *shedding.Meter, level shedding.Level, resources resourceSet, weights ledger.Weights) *OverloadError {
+	resources[ledger.TransactionResource] = false // The signature backlog bounds what concurrent requests add to it.
+	if p.lacksRoom(level, resources, weights, 0) {
+		return p.refuseForCapacity()
+	}
+	return nil
+}
+
+// refuseForCapacity requires p.mutex.
+func (p *Pool) refuseForCapacity() *OverloadError {
+	p.limits.recordRefusal()
+	now := p.options.Now()
+	return newOverloadError("capacity", p.options.Schedule.GetNextSlotTime(now).Sub(now))
 }
 
 func (l *limits) recordRefusal() {

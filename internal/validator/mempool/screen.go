@@ -93,7 +93,7 @@ func (p *Pool) screenTransactions(request *submission) {
 	now := p.limits.now()
 	meter := p.limits.shares.MeterRequest(now, request.clientAddress)
 	refusedSenders := p.findRefusedSenders(request, &meter)
-	refusedGroups := p.findRefusedGroups(request, &meter)
+	refusedGroups := p.findRefusedGroups(request, &meter, p.checkOverload)
 	p.refuseVoidableGroups(request, &meter, refusedGroups)
 	signatureCount := 0
 	request.filterTransactions(func(transaction *ledger.Transaction, result *Result) bool {
@@ -121,7 +121,7 @@ type senderGroup struct {
 	groupDemand
 }
 
-// groupDemand is the lowest fee class of a group's transactions, and the resources that any of them uses.
+// groupDemand is the fee class of a group's transactions, and the resources that they use.
 type groupDemand struct {
 	feeClass  protocol.FeeClass
 	resources resourceSet
@@ -157,32 +157,50 @@ func (p *Pool) findRefusedSenders(request *submission, meter *shedding.Meter) ma
 	return refusals
 }
 
-// findRefusedGroups returns the groups that an overload refuses. Each has the weight of all of its sender's transactions.
-func (p *Pool) findRefusedGroups(request *submission, meter *shedding.Meter) map[senderGroup]*OverloadError {
+// groupCheck returns the limit that forbids a group of level in request, which uses resources, or nil. weights is the sum of
+// the group and of the admitted ones before it.
+type groupCheck func(request *submission, meter *shedding.Meter, level shedding.Level, resources resourceSet, weights ledger.Weights) *OverloadError
+
+// findRefusedGroups returns the groups that checkGroup refuses. Each has the level of all of its sender's transactions.
+func (p *Pool) findRefusedGroups(request *submission, meter *shedding.Meter, checkGroup groupCheck) map[senderGroup]*OverloadError {
 	refusals := make(map[senderGroup]*OverloadError)
-	if p.checkOverload(request, meter, meter.GetLevel(math.MaxInt, 0), request.resources) == nil {
+	if checkGroup(request, meter, meter.GetLevel(math.MaxInt, 0), request.resources, ledger.Weights{}) == nil {
 		return refusals
 	}
-	weights := make(map[protocol.Address]int)
-	demands := make(map[senderGroup]groupDemand)
+	type groupSum struct {
+		group    senderGroup
+		feeClass protocol.FeeClass
+		weights  ledger.Weights
+	}
+	var sums []groupSum
+	sumIndexes := make(map[senderGroup]int)
+	senderWeights := make(map[protocol.Address]int)
 	for index := range request.transactions {
 		// Governance has limits of its own, on approvals and on pooled operations, which customers cannot use up.
 		if transaction := &request.transactions[index]; transaction.Kind != protocol.OperationGovernance {
 			used := p.reservations.limits.WeighResources(transaction)
-			weights[transaction.Sender] += transaction.CombineWeights(used)
+			senderWeights[transaction.Sender] += transaction.CombineWeights(used)
 			group, feeClass := p.findGroup(transaction), p.reservations.getEffectiveFeeClass(transaction)
-			demand, isRepeated := demands[group]
-			if !isRepeated || feeClass < demand.feeClass {
-				demand.feeClass = feeClass
+			sumIndex, isRepeated := sumIndexes[group]
+			if !isRepeated {
+				sumIndex = len(sums)
+				sumIndexes[group] = sumIndex
+				sums = append(sums, groupSum{group: group, feeClass: feeClass})
 			}
-			demand.resources.addUsed(used)
-			demands[group] = demand
+			sums[sumIndex].feeClass = min(sums[sumIndex].feeClass, feeClass)
+			sums[sumIndex].weights.Add(used)
 		}
 	}
-	for group, demand := range demands {
-		level := meter.GetLevel(meter.GetSenderWeight(group.sender)+weights[group.sender], demand.feeClass)
-		if overload := p.checkOverload(request, meter, level, demand.resources); overload != nil {
-			refusals[group] = overload
+	var admitted ledger.Weights
+	for _, sum := range sums {
+		level := meter.GetLevel(meter.GetSenderWeight(sum.group.sender)+senderWeights[sum.group.sender], sum.feeClass)
+		var resources resourceSet
+		resources.addUsed(sum.weights)
+		sum.weights.Add(admitted)
+		if overload := checkGroup(request, meter, level, resources, sum.weights); overload != nil {
+			refusals[sum.group] = overload
+		} else {
+			admitted = sum.weights
 		}
 	}
 	return refusals
