@@ -62,7 +62,7 @@ func (p *Pool) ListReplacements() (replacements []*ledger.Transaction) {
 	}
 	var isCongested resourceSet
 	for resource := range isCongested {
-		isCongested[resource] = p.limits.shares.FindUncongestedFeeClass(p.limits.now(), resource) > 0
+		isCongested[resource] = p.limits.shares.IsRateUsedUp(p.limits.now(), resource)
 	}
 	for key, best := range p.reservations.rivals {
 		if reserved := p.reservations.payments.find(key); reserved != nil {

@@ -2,6 +2,7 @@ package mempool
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -156,4 +157,22 @@ func TestCheaperCancelLosesInACongestedLedger(t *testing.T) {
 	c.finalizeProposal(pool)
 	require.True(t, c.hasExecuted(payment))
 	require.True(t, c.hasExecuted(equalCancel))
+}
+
+// Another validator's refusals show here only as a bucket that stays nearly empty.
+func TestCheaperCancelLosesOnlyToALastingUseOfTheWholeRate(t *testing.T) {
+	const rate = 1000
+	for stepCount, isCancelExpected := range map[int]bool{0: true, 5: true, 15: false} {
+		c, pool, advanceClock := newTimedCluster(t, rate, 0)
+		cancel := c.signCancel("17", 1)
+		c.requireAccepted(pool, c.signPayment("17", 5, ledgertest.PaymentFee), cancel)
+		advanceClock(time.Second)
+		chargeLightSenders(pool, rate*9/10)
+		for range stepCount {
+			advanceClock(100 * time.Millisecond)
+			chargeLightSenders(pool, rate/10)
+		}
+		c.finalizeProposal(pool)
+		require.Equal(t, isCancelExpected, c.hasExecuted(cancel), "after %d steps", stepCount)
+	}
 }

@@ -30,6 +30,8 @@ import (
 
 const (
 	usageWindow = 2 * time.Second
+	// minCongestionDuration is twice what an empty bucket needs to become half full, so no single burst lasts that long.
+	minCongestionDuration = time.Second
 	// Each class spans a factor of 4 in recent weight. The second class starts at the base weight.
 	senderClassCount  = 8
 	senderBaseWeight  = 16
@@ -106,6 +108,13 @@ type resourceTokens struct {
 	feeTokens, lightFeeTokens classBuckets
 	// displacementTokens bounds what the classes above 0 charge to the lightest level.
 	displacementTokens Bucket
+	// halfFullTime is the latest charge that found getWalletTokens half full.
+	halfFullTime time.Time
+}
+
+// getWalletTokens returns the bucket of a light sender behind a gateway.
+func (t *resourceTokens) getWalletTokens() *Bucket {
+	return &t.ledgerTokens[Level{addressClass: addressClassCount - 1}.getIndex()]
 }
 
 // NewLimiter returns a limiter with full buckets. It needs SetRates before any other call.
@@ -140,7 +149,7 @@ func (t *resourceTokens) setRates(now time.Time, rates Rates, failedRate float64
 // gateway. A bucket under more demand than its rate stays near empty, and any other near full.
 func (l *Limiter) FindUncongestedFeeClass(now time.Time, resource int) protocol.FeeClass {
 	tokens := &l.resources[resource]
-	if tokens.ledgerTokens[Level{addressClass: addressClassCount - 1}.getIndex()].IsHalfFull(now) {
+	if tokens.getWalletTokens().IsHalfFull(now) {
 		return 0
 	}
 	class := protocol.FeeClass(1)
@@ -148,6 +157,14 @@ func (l *Limiter) FindUncongestedFeeClass(now time.Time, resource int) protocol.
 		class++
 	}
 	return class
+}
+
+// IsRateUsedUp reports whether validators refuse light senders of the lowest fee for the rate of resource. A validator that
+// only receives bundles sees their charges late, so its bucket then stays low without becoming empty.
+func (l *Limiter) IsRateUsedUp(now time.Time, resource int) bool {
+	tokens := &l.resources[resource]
+	bucket := tokens.getWalletTokens()
+	return bucket.GetRefillDelay(now) > 0 || (!bucket.IsHalfFull(now) && now.Sub(tokens.halfFullTime) >= minCongestionDuration)
 }
 
 func classifyWeight(weight, baseWeight, classCount int) int {
@@ -275,6 +292,9 @@ func (m *Meter) ChargeTokens() {
 }
 
 func (t *resourceTokens) takeTokens(now time.Time, charge *resourceCharge, isLocal bool) {
+	if t.getWalletTokens().IsHalfFull(now) {
+		t.halfFullTime = now
+	}
 	t.feeTokens.takeTokens(now, &charge.feeWeights)
 	t.lightFeeTokens.takeTokens(now, &charge.feeWeights)
 	t.displacementTokens.TakeTokens(now, charge.displacingWeight)
