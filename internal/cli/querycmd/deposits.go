@@ -15,6 +15,9 @@ import (
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/cli/console"
 	"github.com/proofrelay/proofrelay/internal/cli/denomtable"
+	"github.com/proofrelay/proofrelay/internal/cli/tracking"
+	"github.com/proofrelay/proofrelay/internal/sdk/accounting"
+	"github.com/proofrelay/proofrelay/internal/sdk/chain"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -94,8 +97,7 @@ func NewDepositsCommand(app *console.Application) *cobra.Command {
 	return command
 }
 
-// depositFollower waits for new blocks and through outages only if lastHeight is math.MaxUint64.
-type depositFollower func(ctx context.Context, cursor client.Cursor, lastHeight uint64) iter.Seq2[client.DepositPage, error]
+type depositFollower func(ctx context.Context, cursor client.Cursor, end chain.StreamEnd) iter.Seq2[client.DepositPage, error]
 
 func openDepositAccounts(
 	app *console.Application, arguments []string, addressesPath string,
@@ -105,19 +107,13 @@ func openDepositAccounts(
 	}
 	if addressesPath != "" {
 		ledger, addresses, err := openAccountList(app, addressesPath)
-		return ledger, func(ctx context.Context, cursor client.Cursor, lastHeight uint64) iter.Seq2[client.DepositPage, error] {
-			if lastHeight < math.MaxUint64 {
-				return ledger.ReadDepositsToSet(ctx, client.NewAddressSet(addresses...), cursor, lastHeight)
-			}
-			return ledger.FollowDepositsToSet(ctx, client.NewAddressSet(addresses...), cursor)
+		return ledger, func(ctx context.Context, cursor client.Cursor, end chain.StreamEnd) iter.Seq2[client.DepositPage, error] {
+			return accounting.StreamDepositsToSet(ctx, chain.Unwrap(ledger), client.NewAddressSet(addresses...), cursor, end)
 		}, err
 	}
 	ledger, address, err := openAccount(app, arguments[0])
-	return ledger, func(ctx context.Context, cursor client.Cursor, lastHeight uint64) iter.Seq2[client.DepositPage, error] {
-		if lastHeight < math.MaxUint64 {
-			return ledger.ReadDeposits(ctx, address, cursor, lastHeight)
-		}
-		return ledger.FollowDeposits(ctx, address, cursor)
+	return ledger, func(ctx context.Context, cursor client.Cursor, end chain.StreamEnd) iter.Seq2[client.DepositPage, error] {
+		return accounting.StreamDeposits(ctx, chain.Unwrap(ledger), address, cursor, end)
 	}, err
 }
 
@@ -131,7 +127,8 @@ func showDeposits(
 	var units client.DisplayUnits
 	var denoms []string
 	var unitsExpiry time.Time
-	for page, err := range followDeposits(ctx, cursor, lastHeight) {
+	end := chain.StreamEnd{LastHeight: lastHeight, EndsOnOutage: !follow, OnRetry: tracking.NewRetryPrinter(&app.Printer)}
+	for page, err := range followDeposits(ctx, cursor, end) {
 		if err != nil {
 			return err
 		}

@@ -98,7 +98,7 @@ func NewWaitOptions(printer *console.Printer, ledger *client.Ledger, until clien
 	}}
 }
 
-// NewRetryPrinter returns a function that prints why a submission is repeated.
+// NewRetryPrinter returns a function that prints why a request is repeated.
 func NewRetryPrinter(printer *console.Printer) func(cause error) {
 	var noticeTime time.Time
 	return func(cause error) {

@@ -90,6 +90,20 @@ func ReadDepositsToSet(
 	return followDeposits(ctx, l, cursor, chain.StreamEnd{LastHeight: lastHeight, EndsOnOutage: true}, newSetFilter(receivers))
 }
 
+// StreamDeposits is FollowDeposits with any end.
+func StreamDeposits(
+	ctx context.Context, l *chain.Ledger, receiver protocol.Address, cursor Cursor, end chain.StreamEnd,
+) iter.Seq2[DepositPage, error] {
+	return followDeposits(ctx, l, cursor, end, newAddressFilter(receiver))
+}
+
+// StreamDepositsToSet is FollowDepositsToSet with any end.
+func StreamDepositsToSet(
+	ctx context.Context, l *chain.Ledger, receivers *AddressSet, cursor Cursor, end chain.StreamEnd,
+) iter.Seq2[DepositPage, error] {
+	return followDeposits(ctx, l, cursor, end, newSetFilter(receivers))
+}
+
 // ReadAllDeposits is ReadDepositsToSet for the set of all addresses. It suits a caller that keeps its receivers in a database.
 func ReadAllDeposits(ctx context.Context, l *chain.Ledger, cursor Cursor, lastHeight uint64) iter.Seq2[DepositPage, error] {
 	filter := depositFilter{isReceiver: func(protocol.Address) bool { return true }, countsAllDeposits: true}

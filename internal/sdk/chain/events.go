@@ -58,6 +58,8 @@ func (l *Ledger) ScanEvents(ctx context.Context, firstHeight, lastHeight uint64,
 type StreamEnd struct {
 	LastHeight   uint64
 	EndsOnOutage bool
+	// OnRetry, if set, gets the cause of each outage that does not end the stream.
+	OnRetry func(cause error)
 	// isFinalized means that the caller has verified a header at LastHeight or above, so no request waits for a block.
 	isFinalized bool
 }
@@ -70,6 +72,9 @@ func (l *Ledger) StreamEvents(
 		for nextHeight := max(firstHeight, 1); nextHeight <= end.LastHeight; {
 			maxBlocks := int(min(end.LastHeight-nextHeight+1, apilimits.MaxBlocksPerPage))
 			page, err := l.downloadEventPage(ctx, PageQuery{FirstHeight: nextHeight, MaxBlocks: maxBlocks, Kinds: kinds, isFollowing: !end.isFinalized})
+			if errors.Is(err, sdkerr.ErrUnavailable) && !end.EndsOnOutage && end.OnRetry != nil {
+				end.OnRetry(err)
+			}
 			if errors.Is(err, sdkerr.ErrArchiveUnavailable) && !end.EndsOnOutage {
 				err = remote.SleepFor(ctx, endpoints.MaxOutageBackoff)
 			} else if errors.Is(err, sdkerr.ErrUnavailable) && !end.EndsOnOutage {
