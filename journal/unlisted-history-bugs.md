@@ -37,5 +37,5 @@ A review of release 0.4.0 (by a model) collected faults that only the journal, a
 | `seal-history` ignores heights that are still being converted. | [Fixed](bugs/archive-verify-calls-converting-blocks-lost.md) |
 | A hanging archive and an unfillable newer gap block older gaps. | [Fixed](bugs/silent-archive-blocks-older-gaps.md) |
 | A lost manifest rescans all history under the write lock. | [Fixed](bugs/lost-manifest-rescans-all-history.md) |
-| One unreadable old sector stops a node. | [Fixed](bugs/unreadable-sector-stops-node.md) for a sector of a block or a commit |
+| One unreadable old sector stops a node. | [Fixed](bugs/unreadable-sector-stops-node.md) for a sector of a sealed segment |
 | A gateway's hashes file lacked hashes at offset 4096. | A truncation gives that state, and its repair is [fixed](bugs/lost-hashes-wait-for-the-scrub.md). The original record is lost, so its cause is not certain. |

@@ -11,4 +11,4 @@ The first fix removed such a block like a damaged one, which [lost data](transie
 
 **Test.** `TestUnreadableSectorBecomesAGapThatFillCloses`.
 
-**Cost.** A read error that ends can cost a download. An unreadable sector in a hashes file or in a segment's offset table still stops the node, until the operator moves that file aside.
+**Cost.** A read error that ends can cost a download. An unreadable sector in a hashes file still stops the node, and one in the offset table of a partial segment stops its start, until the operator moves that file aside.

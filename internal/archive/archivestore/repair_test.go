@@ -138,3 +138,48 @@ func TestReadErrorThatEndsCostsNoBlock(t *testing.T) {
 		requireComplete(t, store, reference)
 	})
 }
+
+func TestReplacementsLeaveASealedFileWithAnUnreadableTableUntilTheyAreComplete(t *testing.T) {
+	reference := appendBlocks(t, openStore(t, vfs.NewMem()), blocks)
+	for name, recoverStore := range map[string]func(t *testing.T, store *archivestore.Store, memory vfs.FS, endError func()) *archivestore.Store{
+		"all blocks arrive": func(t *testing.T, store *archivestore.Store, _ vfs.FS, endError func()) *archivestore.Store {
+			require.NoError(t, store.Fill(t.Context(), newReader(reference), chain.Anchor, allHeights))
+			endError() // The complete segment is a new file.
+			return store
+		},
+		"error ends": func(t *testing.T, store *archivestore.Store, _ vfs.FS, endError func()) *archivestore.Store {
+			endError()
+			go func() { _ = store.RunScrub(t.Context(), func(eventlog.Ranges) {}) }()
+			time.Sleep(15 * time.Second)
+			return store
+		},
+		"restart": func(t *testing.T, store *archivestore.Store, memory vfs.FS, _ func()) *archivestore.Store {
+			require.NoError(t, store.Sync())
+			return openStore(t, memory)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				memory := vfs.NewMem()
+				injector := &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(operation errorfs.Op) error {
+					if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, segmentName) {
+						return syscall.EIO
+					}
+					return nil
+				})}
+				store := appendBlocks(t, openStore(t, errorfs.Wrap(memory, injector)), blocks)
+				injector.On()
+				_, err := store.CheckSegment(t.Context(), 1)
+				require.NoError(t, err)
+				appendBlocks(t, store, blocks[10:20])
+				_, err = store.GetHeader(15)
+				require.NoError(t, err)
+				require.Equal(t, eventlog.Ranges{layout.GetSegmentHeights(1)}, store.GetUnreadableRanges())
+
+				store = recoverStore(t, store, memory, injector.Off)
+				requireComplete(t, store, reference)
+				require.Empty(t, store.GetUnreadableRanges())
+			})
+		})
+	}
+}

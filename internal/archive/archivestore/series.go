@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -30,11 +31,14 @@ type series struct {
 	identity protocol.LedgerIdentity
 
 	// mutex guards the fields below, and is held for writing while a segment changes its name. Only a holder of
-	// Store.writeMutex changes ranges or partials, so it reads them without mutex.
+	// Store.writeMutex changes ranges, shadowed or partials, so it reads them without mutex.
 	mutex  sync.RWMutex
 	ranges eventlog.Ranges
 	// unreadable has the heights whose reads give EIO. getRanges omits them.
 	unreadable eventlog.Ranges
+	// shadowed has the sealed segments whose table was unreadable when a replacement arrived. ranges has only the heights of
+	// the partial segment beside such a file, which replaces the file once it is complete.
+	shadowed eventlog.Ranges
 	// partials has the partial segments by first height. Every other segment with a height in ranges is sealed.
 	partials map[uint64]*partialSegment
 	// suspects has the first heights of the segments in which a read has failed.
@@ -168,7 +172,9 @@ func (s *series) appendRecord(height uint64, record layout.Record) error {
 		return s.sealIfComplete(s.partials[firstHeight]) // An earlier attempt may have failed.
 	}
 	if s.ranges.Contains(height) {
-		if err := s.unsealSegment(firstHeight, nil); err != nil {
+		if err := s.unsealSegment(firstHeight, nil); errors.Is(err, syscall.EIO) || errors.Is(err, ErrDamaged) {
+			s.shadowSegment(layout.GetSegmentHeights(height))
+		} else if err != nil {
 			return err
 		}
 	}
@@ -269,6 +275,7 @@ func (s *series) sealIfComplete(partial *partialSegment) error {
 	s.mutex.Lock()
 	if err = finish(); err == nil {
 		delete(s.partials, partial.table.FirstHeight)
+		s.shadowed = s.shadowed.Subtract(layout.GetSegmentHeights(partial.table.FirstHeight))
 	}
 	s.mutex.Unlock()
 	if err == nil {
@@ -290,11 +297,14 @@ func (s *series) dropSegments(heights eventlog.HeightRange) error {
 		segment := layout.GetSegmentHeights(remaining[0].First)
 		s.mutex.Lock()
 		err := s.files.remove(s.name.FormatSegmentName(segment.First, damagedSuffix))
+		if err == nil && s.shadowed.Contains(segment.First) {
+			err = s.files.remove(s.name.FormatSegmentName(segment.First, layout.SealedSuffix))
+		}
 		if err == nil {
 			err = s.files.remove(s.formatCurrentName(segment.First))
 		}
 		if err == nil {
-			s.ranges = s.ranges.Subtract(segment)
+			s.ranges, s.shadowed = s.ranges.Subtract(segment), s.shadowed.Subtract(segment)
 			delete(s.partials, segment.First)
 		}
 		s.mutex.Unlock()
