@@ -2,11 +2,14 @@ package client_test
 
 import (
 	"context"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/cli/paymentcmd"
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
@@ -33,6 +36,43 @@ func TestCancelUsesBothSpellingsInOneBlock(t *testing.T) {
 	}, testTimeout, 10*time.Millisecond)
 	cancel()
 	require.ErrorIs(t, <-result, context.Canceled)
+}
+
+// A pending payment holds the whole balance, so a pool accepts only the cancel that replaces it.
+func TestCancelThatLackedFundsIsRepeatedAfterTheOtherSpellings(t *testing.T) {
+	n := startNetwork(t)
+	n.publishFirstBlocks()
+	var rejectedID atomic.Value
+	injectFault(n.kestrel.validators, editResponses(func(response *proofrelayv1.SubmitTransactionsResponse) {
+		if len(response.Results) == 2 {
+			rejectedID.CompareAndSwap(nil, response.Results[1].GetId())
+		}
+		for _, result := range response.Results {
+			if result.GetId() == rejectedID.Load() {
+				result.Rejection = &proofrelayv1.Rejection{Code: string(protocol.CodeInsufficientFunds)}
+			}
+		}
+	}))
+	result := make(chan error, 1)
+	go func() {
+		_, err := n.kestrel.sdk.CancelPayment(n.ctx, senderKey.Signer(), client.CancelRequest{ID: "INV-7", FeeDenom: n.config.Ledgers[0].Denoms[0].Name})
+		result <- err
+	}()
+	require.Eventually(t, func() bool { return rejectedID.Load() != nil }, testTimeout, 10*time.Millisecond)
+	first := listPooled(n.kestrel.validators...)[:2]
+	require.Empty(t, n.Kestrel.CommitTransactions(first[0]).Skipped)
+	n.publishBlocks()
+	var repeated []protocol.SignedTransaction
+	require.Eventually(t, func() bool {
+		repeated = slices.DeleteFunc(listPooled(n.kestrel.validators...), func(signed protocol.SignedTransaction) bool {
+			return signed.ID() == first[0].ID() || signed.ID() == first[1].ID()
+		})
+		return len(repeated)+len(result) > 0
+	}, testTimeout, 10*time.Millisecond)
+	require.NotEmpty(t, repeated)
+	n.Kestrel.CommitTransactions(repeated[0])
+	n.publishBlocks()
+	require.NoError(t, <-result)
 }
 
 func TestFeeDenomCoversTheEstimate(t *testing.T) {

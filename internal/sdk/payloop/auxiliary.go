@@ -67,7 +67,7 @@ func (plan *auxiliaryPlan) addPayment(index int, e *paytext.Evidence, verdict pa
 		}
 		key := auxiliaryKey{use.Slot, isClaim}
 		auxiliary := previous[key]
-		if auxiliary == nil {
+		if auxiliary == nil || (auxiliary.lackedFunds(use.Height) && hasAcceptedTransaction(previous)) {
 			auxiliary = plan.loop.newAuxiliary(l, t, key, verdict.Target)
 		}
 		if err := auxiliary.checkAuxiliary(l, use.Height); err != nil {
@@ -83,6 +83,21 @@ func (plan *auxiliaryPlan) addPayment(index int, e *paytext.Evidence, verdict pa
 		t.auxiliaries[key] = auxiliary
 		list.payments, list.ownerIndexes = append(list.payments, auxiliary), append(list.ownerIndexes, index)
 	}
+}
+
+// lackedFunds reports whether p was rejected for its sender's balance, before the block at unusedHeight.
+func (p *payment) lackedFunds(unusedHeight uint64) bool {
+	return protocol.GetRejectionCode(p.rejection) == protocol.CodeInsufficientFunds && unusedHeight >= p.rejectionHeight
+}
+
+// hasAcceptedTransaction reports whether one of auxiliaries may replace, or have replaced, a pending payment, which frees its funds.
+func hasAcceptedTransaction(auxiliaries map[auxiliaryKey]*payment) bool {
+	for _, auxiliary := range auxiliaries {
+		if auxiliary.submitHeight != 0 && auxiliary.rejection == nil {
+			return true
+		}
+	}
+	return false
 }
 
 // checkAuxiliary returns the error that ends p, whose slot on l is unused at unusedHeight. A refusal first selects another denom.

@@ -95,7 +95,8 @@ export class SpelledPayment {
     const options = { signal: this.#options.signal, until: "saved" } as const;
     const results = await Promise.allSettled(spellings.map((spelling) => completePayment(this.#ledgers, createCancel(this.#ids[spelling]), options)));
     const errors = results.flatMap((result) => (result.status === "rejected" ? [toError(result.reason)] : []));
-    if (errors.length > 0 && !errors.some((error) => error instanceof PaymentConflictError)) throw errors[0];
+    // A cancel that has replaced a payment frees the funds that the other may have lacked, so that one is tried again.
+    if (errors.length === spellings.length && !errors.some((error) => error instanceof PaymentConflictError)) throw errors[0];
   }
 
   #addConfirmation(payment: Payment, selected: Verdict): Payment {

@@ -66,6 +66,16 @@ await test("payment IDs on a devnet", { timeout: 600_000 }, async (context) => {
     assert.deepEqual(await getReceived(separate), [separate.amount]);
   });
 
+  await context.test("a cancel that lacked funds is repeated after that of the other spelling", async () => {
+    let signatureCount = 0;
+    const sign: typeof alice.sign = (...parameters) => {
+      if (++signatureCount === 2) throw new sdk.RejectionError("insufficient_funds", "a pending payment holds the balance");
+      return alice.sign(...parameters);
+    };
+    const { state } = await client.cancelPayment({ publicKey: alice.publicKey, sign }, { ledgerId: "kestrel", id: `W-${randomUUID()}`, feeDenom: "ukes" }, { signal });
+    assert.equal(state, "cancelled");
+  });
+
   await context.test("other content is a conflict, also if it could not be signed or paid", async () => {
     const { receiver } = createRequest();
     for (const fields of [{ amount: 1n }, { amount: 1n << 200n }, { memo: "x" }, { denom: "ukes" }, { denom: "unlisted" }, { channelId: 1n }, { receiver }, { receiver: sender }]) {
