@@ -15,4 +15,5 @@ A review of release 0.4.0 (by a model) collected faults that only the journal, a
 | With a lost store and a block that nobody serves, a paid row stays `unsigned`, with exit code 4. | Outside the promise. Without the block nothing can prove the row's contents, and it is never paid again. |
 | Such an ID on the other ledger ends the whole run. | Fixed. Only its row fails: `TestUsedIDWithoutItsBlockOnTheOtherLedgerFailsOnlyItsWithdrawal`. |
 | Package `payout` no longer retries a refunded withdrawal. | No fault. A ledger executes one transaction per ID, also if that is refunded. |
+| The rebuild of `payout` deleted the tests of 47 journal entries. | No further returned bug was found, by reading the entries' titles against today's tests. Most concern signing windows and waits that are gone. The search's first height, gaps, failover, memos, spellings and other ledger have tests in `internal/migrate` and `test/upgrade`. |
 | `status REFERENCE --proof` exited with 1 for the loser of an ID. | Reproduced only with an existing proof file, for which that is right. The attempt found [status-saves-proof-of-a-claim](bugs/status-saves-proof-of-a-claim.md). |

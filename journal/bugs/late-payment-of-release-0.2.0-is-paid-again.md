@@ -12,3 +12,4 @@ It misses a key whose first payment ever is such a late one, which `TestKnownBug
 **Test.** `TestLatePaymentOfRelease020IsNotRepeated`.
 
 **Cost.** With fewer than two gateway operators, each run of such a key downloads every block of both ledgers since its previous run. That was not measured at scale.
+If nobody serves some of those blocks, a run with an unpaid row needs `--first-height`, even with its store.
