@@ -8,6 +8,6 @@
 
 **Fix.** Every pooled transaction that is valid by itself is a rival, whatever kept it from a reservation. One that the sender's whole balance cannot pay is none: such a cancel used to hide a funded one.
 
-**Test.** Three cases of `TestReplacementExecutesInsteadOfItsPayment` in `internal/validator/mempool`.
+**Test.** Three cases of `TestReplacementExecutesInsteadOfItsPayment`, and the overspending sender of `TestRandomSubmissionsToSeveralPools`, in `internal/validator/mempool`.
 
 **Cost.** A balance lookup for each rival.

@@ -18,9 +18,10 @@ import (
 
 const (
 	modelPoolCount, modelSlotCount, modelStepCount = 3, 4, 150
-	// Each slot has modelSenderCount new senders, and one more that floods it with channel openings.
-	modelSenderCount = 5
-	modelRate        = 2000
+	// Each slot has modelSenderCount new senders, one that floods it with channel openings, and one that overspends.
+	modelSenderCount  = 5
+	modelAccountCount = modelSenderCount + 2
+	modelRate         = 2000
 )
 
 // modelTransaction is a transaction that a pool has accepted.
@@ -31,6 +32,8 @@ type modelTransaction struct {
 	identifier  string
 	sequence    *uint64
 	feeMultiple uint64
+	// mayLackFunds is set if the sender's balance does not cover all of its accepted transactions.
+	mayLackFunds bool
 	// cancel and speedUp are the accepted replacements.
 	cancel, speedUp []byte
 }
@@ -76,7 +79,7 @@ func TestRandomSubmissionsToSeveralPools(t *testing.T) {
 
 func newPoolModel(t *testing.T, seed uint64) *poolModel {
 	limits := protocol.LedgerLimits{MaxTransactionsPerSecond: modelRate, ChannelDepositMultiplier: 1}
-	host := ledgertest.NewPair(t, ledgertest.Options{Limits: &limits, AccountCount: modelSlotCount * (modelSenderCount + 1)}).Kestrel
+	host := ledgertest.NewPair(t, ledgertest.Options{Limits: &limits, AccountCount: modelSlotCount * modelAccountCount}).Kestrel
 	m := &poolModel{
 		cluster: newClusterOf(t, host, 0, 0), random: rand.New(rand.NewPCG(seed, 0)), now: time.Now(), isSent: make(map[protocol.Hash]bool),
 	}
@@ -91,13 +94,13 @@ func newPoolModel(t *testing.T, seed uint64) *poolModel {
 
 func (m *poolModel) runSlot(slot int) {
 	m.now = m.now.Add(time.Minute)
-	m.firstAccountIndex, m.nextSequences = slot*(modelSenderCount+1), make(map[int]uint64)
+	m.firstAccountIndex, m.nextSequences = slot*modelAccountCount, make(map[int]uint64)
 	m.accepted, m.isFlooded = nil, false
 	m.proposer = m.selectPool()
 	m.startDraft()
 	floodStep := m.random.IntN(2 * modelStepCount)
 	actions := []func(){
-		m.submitNew, m.submitNew, m.submitNew, m.submitCopy, m.submitReplacement, m.submitReplacement,
+		m.submitNew, m.submitNew, m.submitNew, m.submitCopy, m.submitReplacement, m.submitReplacement, m.submitOverspending,
 		func() { m.flushPool(m.random.IntN(modelPoolCount)) },
 		func() { m.deliverBundles(m.random.IntN(modelPoolCount), m.random.IntN(modelPoolCount)) },
 		func() { m.deliverBundles(m.random.IntN(modelPoolCount), m.random.IntN(modelPoolCount)) },
@@ -114,7 +117,7 @@ func (m *poolModel) runSlot(slot int) {
 	}
 	m.finishSlot()
 	for _, transaction := range m.accepted {
-		if transaction.sequence == nil {
+		if transaction.sequence == nil && (!transaction.mayLackFunds || transaction.cancel != nil) {
 			require.True(m.t, m.hasExecuted(transaction.getWinner()), "slot %d did not execute %v", slot, transaction)
 		}
 	}
@@ -196,6 +199,18 @@ func (m *poolModel) submitNew() {
 		if model.sequence != nil {
 			m.nextSequences[model.accountIndex]++
 		}
+	}
+}
+
+// submitOverspending offers a payment of which the sender's balance covers only two.
+func (m *poolModel) submitOverspending() {
+	model := &modelTransaction{
+		accountIndex: m.firstAccountIndex + modelSenderCount + 1, identifier: fmt.Sprint(m.random.Uint64()),
+		feeMultiple: 1 << m.random.IntN(3), mayLackFunds: true,
+	}
+	transfer := m.BuildTransfer(wholeBalance * 2 / 5)
+	if model.signed = m.signFor(model, transfer, &transfer.Fee, model.feeMultiple); m.submitToAnyPool(model, model.signed) {
+		m.accepted = append(m.accepted, model)
 	}
 }
 
