@@ -30,6 +30,8 @@ type Timeline struct {
 	LastHeight  uint64
 	// GetTime returns the zero time for a block that is not available.
 	GetTime func(height uint64) (time.Time, error)
+	// GetSampleTime, if set, replaces GetTime for distant blocks, which a statement does not need. It should fail early.
+	GetSampleTime func(height uint64) (time.Time, error)
 }
 
 // CheckBoundary rejects instant, a time bound, if the block at height, the first that is not dated before it, or its

@@ -24,6 +24,9 @@ func (t Timeline) readDelay(height uint64) (_ blockDelay, isAvailable bool) {
 	if height == 0 {
 		return blockDelay{}, true
 	}
+	if t.GetSampleTime != nil {
+		t.GetTime = t.GetSampleTime
+	}
 	blockTime, err := t.readTime(height)
 	return t.computeDelay(height, blockTime), err == nil && !blockTime.IsZero()
 }

@@ -82,12 +82,15 @@ func (s *Statement) resolveRange(ctx context.Context, selected statement.Range) 
 	return nil
 }
 
+// sampleTimeout bounds the read of a block that could only show wrong clocks. It lets the archive reader pass one silent source.
+const sampleTimeout = 5 * time.Second
+
 // findHeightByTime returns the lowest height up to lastHeight that is not before instant, or lastHeight+1.
 func (s *Statement) findHeightByTime(ctx context.Context, instant time.Time, lastHeight uint64) (uint64, error) {
 	// A pruned block is searched as if it were before instant, which matters only if it precedes the result.
 	prunedErrors := make(map[uint64]error)
 	blockTimes := make(map[uint64]time.Time)
-	getTime := func(height uint64) (time.Time, error) {
+	queryTime := func(ctx context.Context, height uint64) (time.Time, error) {
 		if blockTime, isKnown := blockTimes[height]; isKnown {
 			return blockTime, nil
 		}
@@ -103,10 +106,16 @@ func (s *Statement) findHeightByTime(ctx context.Context, instant time.Time, las
 			return header.Time(), nil
 		}
 	}
+	getTime := func(height uint64) (time.Time, error) { return queryTime(ctx, height) }
 	height, err := statement.FindHeightByTime(instant, lastHeight, s.ledger.Schedule().BlockInterval, getTime)
 	if err = cmp.Or(err, prunedErrors[height-1]); err != nil || height > lastHeight {
 		return height, err
 	}
 	timeline := statement.Timeline{Schedule: s.ledger.Schedule(), FirstHeight: 1, LastHeight: s.latestHeight - 1, GetTime: getTime}
+	timeline.GetSampleTime = func(height uint64) (time.Time, error) {
+		sampleCtx, cancel := context.WithTimeout(ctx, sampleTimeout)
+		defer cancel()
+		return queryTime(sampleCtx, height)
+	}
 	return height, timeline.CheckBoundary(instant, height)
 }
