@@ -169,6 +169,7 @@ reports that turned out not to be bugs, and the [leads without a reproduction](b
 - [gateways-on-separate-machines](gateways-on-separate-machines.md): Whether capacity grows linearly with the number of gateway machines.
 - [measurements-0.3.0](measurements-0.3.0.md): The figures of release 0.3.0 on one machine and on many.
 - [final-measurements-of-release-0.4.0](final-measurements-of-release-0.4.0.md): The last comparisons with release 0.3.0.
+- [cost-of-the-fixes-of-release-0.5.0](cost-of-the-fixes-of-release-0.5.0.md): Release 0.5.0 against 0.4.0, in alternating runs.
 - [three-sites](three-sites.md): Wallets in three distant sites.
 
 ## The benchmark harness
@@ -196,5 +197,5 @@ reports that turned out not to be bugs, and the [leads without a reproduction](b
 - [recorded-check-of-release-0.4.0](recorded-check-of-release-0.4.0.md): The check of recorded requests against the promises, for release 0.4.0.
 - [final-recorded-check-of-release-0.4.0](final-recorded-check-of-release-0.4.0.md): That check after the last fixes, with Byzantine proposers and wrong clocks.
 - [reclassified-known-issues](reclassified-known-issues.md): Which known issues left the list without a fix, and why.
-- Verdicts on the faults that no list of known issues had: [payment IDs](unlisted-payment-id-bugs.md), [the custody service](unlisted-custody-bugs.md), [history](unlisted-history-bugs.md) and [trust](unlisted-trust-bugs.md).
+- Verdicts on the faults that no list of known issues had: [payment IDs](unlisted-payment-id-bugs.md), [the custody service](unlisted-custody-bugs.md), [history](unlisted-history-bugs.md), [servers](unlisted-server-bugs.md) and [trust](unlisted-trust-bugs.md).
 - [release-check-0.4.0](release-check-0.4.0.md): The regression cases, upgrades, old programs and installation, checked for release 0.4.0.

@@ -53,3 +53,14 @@ Independent testers (models) reported these.
 | Archive | From a mirror without `archive.json`, a gateway of an upgraded network restored only one of two copied batches within 45 s. |
 | Proofs | By reading, `verify` calls a set retired that has only grown threefold, and its advice to download the proof again does not suit a past balance. |
 | Monitoring | With an evaluation interval of 15 s, the stall alert fired after 133 s. The guide says 2 minutes. |
+| Archive | By reading, a read error in a hashes file stops a node, and one in a partial segment's table stops its start. |
+| Clients | By reading, a walk through unknown set changes keeps its position only on success, so a retry downloads them again. |
+| Command line | `status` once gave no warning for a ledger that had had no block for 17 s. Twelve more queries did not reproduce it. |
+| Payment IDs | With the other ledger paused, `send all --id` took 16 to over 30 s, and `--sign-only` and `status` 20 s. On a slow link, a command's lookup could outlast its 5 s, and then pay an ID of the other ledger again. |
+| Payment IDs | Concurrent first runs of `payout` on both ledgers listed 16 unpaid rows as `cancelled`, although nobody had cancelled them. Each run may have reserved the ID on the other's ledger. |
+| Custody | If lookups take longer than `validity`, a payment expires between its signature and its submission, repeatedly and without a `waiting_reason`. That was seen with a validity of 3 s on busy cores. |
+| Custody | In a run with failovers, two withdrawal events never reached the webhook. Their rows may have been lost, and their `PUT` not repeated. |
+| API | By reading, HTTP/2 frames that start no request are charged to nobody. |
+| Pool | By reading, a cancel in a peer's bundle is trimmed before it is recorded, if its sender's funds are all reserved and the peer has used up its quota of failures. A sequenced cancel may lose to an unsequenced speed-up at another validator. |
+| Pool | By reading, different sequenced cancels of over 12 MiB per core can cost a proposer its round. With 21 validators, simultaneous requests can exceed the 256 MB for peers' bundles. A sender can cause the excused failure `channel_closed` itself. |
+| TypeScript | On a quarter of a core, queries outlasted 150 s, and 1,089 calls piled up. |
