@@ -28,7 +28,7 @@ const (
 	// commandTimeout only ends a test that hangs.
 	commandTimeout = 3 * time.Minute
 	pollInterval   = 20 * time.Millisecond
-	maxPortCount   = 35
+	maxPortCount   = 40
 )
 
 var (

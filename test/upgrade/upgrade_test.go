@@ -71,6 +71,8 @@ func TestDevnetUpUpgradesAcrossCrashes(t *testing.T) {
 		require.NoError(t, command.Process.Kill())
 		_ = command.Wait()
 		n.killProcesses()
+		// The added gateway's ports were reserved by the killed command, so another test may take them now.
+		n.assignFreePorts()
 	}
 	n.runCommand("devnet up")
 	n.requireCompleteUpgrade()
