@@ -64,3 +64,8 @@ Independent testers (models) reported these.
 | Pool | By reading, a cancel in a peer's bundle is trimmed before it is recorded, if its sender's funds are all reserved and the peer has used up its quota of failures. A sequenced cancel may lose to an unsequenced speed-up at another validator. |
 | Pool | By reading, different sequenced cancels of over 12 MiB per core can cost a proposer its round. With 21 validators, simultaneous requests can exceed the 256 MB for peers' bundles. A sender can cause the excused failure `channel_closed` itself. |
 | TypeScript | On a quarter of a core, queries outlasted 150 s, and 1,089 calls piled up. |
+| Custody | A second process on one embedded database fails on its port, but first changes the database's identity. The running service's next limited withdrawal took 26 s. |
+| Custody | After a lost database, `GET` gave 404 for uppercase IDs that release 0.4.0 had cancelled or refunded. A repeated `PUT` gave the right state. |
+| Waits | By reading, `OnRetry` may call a ledger stalled when only the gateway is cut off. |
+| Archive | By reading, a segment that is completed while one of its blocks is unreadable may stay partial until a restart. On a large unsealed history, the check of a time bound may follow many parent hashes. |
+| Validator | One of 76 repairs of `consensus/blocks` took 23 s to resume, and the others at most 6 s. |
