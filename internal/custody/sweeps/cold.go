@@ -10,6 +10,10 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
+// minHotFeeCount is the lowest value of MaxHotAmounts, in payment fees. A cancellation needs a fee on this ledger, and so does each
+// withdrawal from the other if this is the home ledger.
+const minHotFeeCount = 100
+
 // SweepExcess moves the hot wallet's excess to the cold address after each Interval, until an error occurs.
 func (s *Sweeper) SweepExcess(ctx context.Context) error {
 	interval := max(s.Interval, s.getBlocksDuration(confirmationBlocks))
@@ -50,6 +54,9 @@ func (s *Sweeper) signExcess(ctx context.Context) ([]protocol.SignedTransaction,
 		fee, err := s.Ledger.GetPaymentFee(ctx, denom)
 		if err != nil {
 			return nil, err
+		}
+		if reserve, _ := fee.Mul(minHotFeeCount); reserve.Cmp(maxAmount) > 0 {
+			maxAmount = reserve
 		}
 		fees, hasExcess := fee.Mul(feeCount)
 		excess := balances.GetAmount(denom)

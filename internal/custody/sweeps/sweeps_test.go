@@ -133,12 +133,12 @@ func (s limitedSigner) Sign(random io.Reader, signedBytes []byte, options crypto
 
 func testColdSweepInParts(s *sweepTest) {
 	s.sweeper.HotSigner = limitedSigner{s.sweeper.HotSigner}
-	s.sweeper.MaxHotAmounts = map[string]protocol.Amount{"uusd": protocol.NewAmount(depositAmount)}
+	s.sweeper.MaxHotAmounts = map[string]protocol.Amount{"uusd": {}}
 	s.sweeper.SumUnpaid = func(context.Context, string) (map[string]protocol.Amount, uint64, error) { return nil, 0, nil }
-	s.deposit("uusd", 4*depositAmount, protocol.FormatAddress("kestrel", s.sweeper.HotAddress))
+	s.deposit("uusd", 3*depositAmount, protocol.FormatAddress("kestrel", s.sweeper.HotAddress))
 	custodytest.RunLoops(s, s.sweeper.SweepExcess)
 	require.EventuallyWithT(s, func(t *assert.CollectT) {
-		require.EqualValues(t, depositAmount, s.getBalance(t, s.sweeper.HotAddress, "uusd"))
+		require.EqualValues(t, minHotFeeCount*2*fee, s.getBalance(t, s.sweeper.HotAddress, "uusd"), "fees for later withdrawals stay")
 	}, time.Minute, 100*time.Millisecond)
 }
 
