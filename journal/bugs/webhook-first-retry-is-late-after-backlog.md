@@ -6,7 +6,7 @@
 
 **Cause.** A worker claimed 512 events, and released a failure only with the whole claim. It returned those that it had not started, which then preceded the retry. Each such return also counted as an attempt, and doubled the event's first delay.
 
-**Fix.** A worker claims as many events as it posts in about a second, and at least one per request slot. An event that it returns unstarted keeps its count of attempts.
+**Fix.** A worker claims as many events as it starts to post in about a second. An event that it returns unstarted keeps its count of attempts.
 
 **Test.** `TestFirstRetryIsPromptBehindABacklog` and `TestQueueRepeatsEachTaskUntilItIsCompleted`.
 

@@ -20,11 +20,12 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/proofrelay/proofrelay/internal/custody/database"
 	"github.com/proofrelay/proofrelay/internal/custody/events"
@@ -32,15 +33,17 @@ import (
 )
 
 const (
-	// A replica has at most workerCount times requestsPerWorker requests in flight.
-	workerCount       = 2
-	requestsPerWorker = 32
-	tasksPerClaim     = 512
+	// The workers of a replica share maxRequestCount slots for requests. One claims tasks while the other starts its own.
+	workerCount      = 2
+	maxRequestCount  = 64
+	minTasksPerClaim = 16
+	tasksPerClaim    = 512
 	// No request of a claim starts after claimDuration, so all of them end within taskLease.
 	requestTimeout      = 15 * time.Second
 	claimDuration       = 5 * time.Second
 	targetClaimDuration = time.Second
 	taskLease           = 30 * time.Second
+	releaseInterval     = 250 * time.Millisecond
 
 	minRetryDelay = time.Second
 	maxRetryDelay = 10 * time.Minute
@@ -72,7 +75,7 @@ func NewSender(db *database.DB, receiverURL string, secrets []string, logger *sl
 	if len(secrets) == 0 {
 		return nil, errors.New("webhook.secret_file has no secret")
 	}
-	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: workerCount * requestsPerWorker, IdleConnTimeout: time.Minute}
+	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: maxRequestCount, IdleConnTimeout: time.Minute}
 	s := &Sender{
 		Queue: events.Queue{DB: db, Name: "webhook", Lease: taskLease}, url: receiverURL, logger: logger,
 		client: &http.Client{
@@ -94,66 +97,113 @@ func NewSender(db *database.DB, receiverURL string, secrets []string, logger *sl
 func (s *Sender) SendEvents(ctx context.Context) error {
 	defer s.client.CloseIdleConnections()
 	group, ctx := errgroup.WithContext(ctx)
+	slots := semaphore.NewWeighted(maxRequestCount)
 	for range workerCount {
-		group.Go(func() error {
-			for claimSize := requestsPerWorker; ; {
-				tasks, hasWork, err := s.Queue.ClaimTasks(ctx, claimSize)
-				if err != nil {
-					return err
-				}
-				startTime := time.Now()
-				pause := s.postTasks(ctx, tasks)
-				claimSize = resizeClaim(claimSize, time.Since(startTime))
-				if !hasWork {
-					pause = events.PollInterval
-				}
-				if err := errors.Join(s.Queue.ReleaseTasks(ctx, tasks), poll.Sleep(ctx, pause)); err != nil {
-					return err
-				}
-			}
-		})
+		group.Go(func() error { return s.runWorker(ctx, group, slots) })
 	}
 	return group.Wait()
 }
 
-// resizeClaim returns the size of a worker's next claim, after one of size has taken duration. A slow receiver gets small claims, so
-// that no worker holds tasks which another could post, and a failure is released soon.
-func resizeClaim(size int, duration time.Duration) int {
-	return min(max(int(time.Duration(size)*targetClaimDuration/max(duration, time.Millisecond)), requestsPerWorker), tasksPerClaim)
+// attempt is the result of one task of a claim. Both other fields are zero for a task that is skipped.
+type attempt struct {
+	task    *events.Task
+	latency time.Duration
+	err     error
 }
 
-// postTasks sets the RetryDelay of the tasks that it does not deliver. It returns a pause if it has delivered none, which bounds
-// the load on a receiver that is down.
-func (s *Sender) postTasks(ctx context.Context, tasks []*events.Task) (pause time.Duration) {
-	var group errgroup.Group
-	group.SetLimit(requestsPerWorker)
-	var mutex sync.Mutex
-	var failures []error
-	startTime, startedCount := time.Now(), 0
-	for _, task := range tasks {
-		if time.Since(startTime) > claimDuration {
-			task.IsSkipped = true
-			continue
+// worker has what the releases of a worker's claims tell its next claim.
+type worker struct {
+	claimSize atomic.Int64
+	// hasFailed means that a claim has delivered nothing. The pause after that bounds the load on a receiver that is down.
+	hasFailed atomic.Bool
+}
+
+// runWorker claims again once it has started a claim's last request, so a slow request occupies only its own slot. Requests and
+// releases run in group.
+func (s *Sender) runWorker(ctx context.Context, group *errgroup.Group, slots *semaphore.Weighted) error {
+	var w worker
+	for w.claimSize.Store(minTasksPerClaim); ; {
+		tasks, hasWork, err := s.Queue.ClaimTasks(ctx, int(w.claimSize.Load()))
+		if err != nil {
+			return err
 		}
-		startedCount++
-		group.Go(func() error {
-			if requestedDelay, err := s.postEvent(ctx, task.Event); err != nil {
-				task.RetryDelay = max(computeRetryDelay(task.ClaimCount), requestedDelay)
-				mutex.Lock()
-				defer mutex.Unlock()
-				failures = append(failures, fmt.Errorf("event %s: %w", task.ID, err))
+		attempts := make(chan attempt, len(tasks))
+		group.Go(func() error { return s.releaseClaim(ctx, &w, attempts, len(tasks)) })
+		startCtx, cancel := context.WithTimeout(ctx, claimDuration)
+		for _, task := range tasks {
+			if task.IsSkipped = slots.Acquire(startCtx, 1) != nil; task.IsSkipped {
+				attempts <- attempt{task: task}
+				continue
 			}
-			return nil
-		})
+			group.Go(func() error {
+				defer slots.Release(1)
+				attempts <- s.postTask(ctx, task)
+				return nil
+			})
+		}
+		cancel()
+		var pause time.Duration
+		if w.hasFailed.Swap(false) {
+			pause = minRetryDelay
+		} else if !hasWork {
+			pause = events.PollInterval
+		}
+		if err := poll.Sleep(ctx, pause); err != nil {
+			return err
+		}
 	}
-	if _ = group.Wait(); len(failures) == 0 || ctx.Err() != nil {
-		return 0
+}
+
+// postTask sets the RetryDelay of task unless it is delivered.
+func (s *Sender) postTask(ctx context.Context, task *events.Task) attempt {
+	startTime := time.Now()
+	requestedDelay, err := s.postEvent(ctx, task.Event)
+	if err != nil {
+		task.RetryDelay, err = max(computeRetryDelay(task.ClaimCount), requestedDelay), fmt.Errorf("event %s: %w", task.ID, err)
 	}
-	s.logger.Warn("webhooks failed, and will be retried", "count", len(failures), "first_cause", failures[0])
-	if len(failures) < startedCount {
-		return 0
+	return attempt{task, time.Since(startTime), err}
+}
+
+// releaseClaim releases the taskCount tasks of one claim, each within releaseInterval of its attempt, and then updates w.
+func (s *Sender) releaseClaim(ctx context.Context, w *worker, attempts <-chan attempt, taskCount int) error {
+	ticker := time.NewTicker(releaseInterval)
+	defer ticker.Stop()
+	var finished []*events.Task
+	var failures []error
+	var totalLatency time.Duration
+	for postCount := taskCount; taskCount > 0; {
+		select {
+		case a := <-attempts:
+			finished, totalLatency = append(finished, a.task), totalLatency+a.latency
+			if a.task.IsSkipped {
+				postCount--
+			} else if a.err != nil {
+				failures = append(failures, a.err)
+			}
+			if taskCount--; taskCount > 0 {
+				continue
+			}
+			w.recordClaim(postCount, len(failures), totalLatency)
+		case <-ticker.C:
+		}
+		if err := s.Queue.ReleaseTasks(ctx, finished); err != nil {
+			return err
+		}
+		finished = nil
 	}
-	return minRetryDelay
+	if len(failures) > 0 {
+		s.logger.Warn("webhooks failed, and will be retried", "count", len(failures), "first_cause", failures[0])
+	}
+	return nil
+}
+
+// recordClaim sizes the next claim so that the worker's share of the slots posts it in targetClaimDuration. A retry then waits behind few tasks.
+func (w *worker) recordClaim(postCount, failureCount int, totalLatency time.Duration) {
+	size := time.Duration(postCount*maxRequestCount/workerCount) * targetClaimDuration / max(totalLatency, 1)
+	w.claimSize.Store(min(max(int64(size), minTasksPerClaim), tasksPerClaim))
+	if failureCount > 0 && failureCount == postCount {
+		w.hasFailed.Store(true)
+	}
 }
 
 // computeRetryDelay doubles with each attempt, and has a jitter of up to a quarter.

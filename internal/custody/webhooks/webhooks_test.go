@@ -92,47 +92,82 @@ func TestEachEventIsSignedAndRetriedUntilItIsAccepted(t *testing.T) {
 	})
 }
 
-// slowReceiver answers each request after 2 s, and refuses the first attempt of every hundredth event.
+// slowReceiver refuses the first attempt of every hundredth event.
 type slowReceiver struct {
-	mutex       sync.Mutex
-	refuseTimes map[string]time.Time
-	retryDelays []time.Duration
+	getLatency func(index int) time.Duration
+	mutex      sync.Mutex
+	// requestCount is the number of requests in flight, and acceptCount that of accepted events.
+	requestCount, maxRequestCount, acceptCount int
+	refuseTimes                                map[string]time.Time
+	retryDelays                                []time.Duration
 }
 
 func (r *slowReceiver) RoundTrip(request *http.Request) (*http.Response, error) {
-	var event events.Event
+	var event struct {
+		ID   string
+		Data int
+	}
 	err := json.NewDecoder(request.Body).Decode(&event)
 	arrivalTime := time.Now()
-	time.Sleep(2 * time.Second)
+	r.mutex.Lock()
+	r.requestCount++
+	r.maxRequestCount = max(r.maxRequestCount, r.requestCount)
+	r.mutex.Unlock()
+	time.Sleep(r.getLatency(event.Data))
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.requestCount--
 	response := &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}
 	if refuseTime, isRetry := r.refuseTimes[event.ID]; isRetry {
 		r.retryDelays = append(r.retryDelays, arrivalTime.Sub(refuseTime))
 	} else if strings.HasSuffix(event.ID, "99") {
 		r.refuseTimes[event.ID], response.StatusCode = time.Now(), http.StatusServiceUnavailable
 	}
+	if response.StatusCode == http.StatusOK {
+		r.acceptCount++
+	}
 	return response, err
+}
+
+const backlogLength = 2000
+
+// sendBacklog runs a sender for duration, in a synctest bubble.
+func sendBacklog(t *testing.T, duration time.Duration, getLatency func(index int) time.Duration) *slowReceiver {
+	db := custodytest.OpenDatabase(t, filepath.Join(t.TempDir(), "custody.db"), events.Schema)
+	var batch database.Batch
+	for index := range backlogLength {
+		events.Append(&batch, events.Event{ID: fmt.Sprint(index), Type: "test", Data: index})
+	}
+	require.NoError(t, db.Write(t.Context(), &batch))
+	sender, err := NewSender(db, "http://localhost/hook", testSecrets, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	receiver := &slowReceiver{getLatency: getLatency, refuseTimes: make(map[string]time.Time)}
+	sender.client.Transport = receiver
+	ctx, cancel := context.WithTimeout(t.Context(), duration)
+	defer cancel()
+	require.ErrorIs(t, sender.SendEvents(ctx), context.DeadlineExceeded)
+	require.Equal(t, maxRequestCount, receiver.maxRequestCount)
+	return receiver
 }
 
 func TestFirstRetryIsPromptBehindABacklog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const eventCount = 2000
-		db := custodytest.OpenDatabase(t, filepath.Join(t.TempDir(), "custody.db"), events.Schema)
-		var batch database.Batch
-		for index := range eventCount {
-			events.Append(&batch, events.Event{ID: fmt.Sprint(index), Type: "test"})
-		}
-		require.NoError(t, db.Write(t.Context(), &batch))
-		sender, err := NewSender(db, "http://localhost/hook", testSecrets, slog.New(slog.DiscardHandler))
-		require.NoError(t, err)
-		receiver := &slowReceiver{refuseTimes: make(map[string]time.Time)}
-		sender.client.Transport = receiver
-		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-		defer cancel()
-		require.ErrorIs(t, sender.SendEvents(ctx), context.DeadlineExceeded)
-		require.Len(t, receiver.retryDelays, eventCount/100)
+		receiver := sendBacklog(t, 2*time.Minute, func(int) time.Duration { return 2 * time.Second })
+		require.Len(t, receiver.retryDelays, backlogLength/100)
 		require.LessOrEqual(t, slices.Max(receiver.retryDelays), 4*time.Second, "the delay of 1 s, and the requests that are then in flight")
+	})
+}
+
+// The mean latency is about 0.3 s, so 64 concurrent requests need 10 s for the backlog.
+func TestSlowRequestsLeaveNoSlotIdle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		receiver := sendBacklog(t, 20*time.Second, func(index int) time.Duration {
+			if index%16 == 0 {
+				return 2 * time.Second
+			}
+			return 200 * time.Millisecond
+		})
+		require.Equal(t, backlogLength, receiver.acceptCount)
 	})
 }
 
