@@ -13,6 +13,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -44,6 +45,7 @@ func TestServiceWithFaultyEndpoints(t *testing.T) {
 		"a gateway that withholds blocks stops no scan": testScansPastWithheldBlocks,
 		"a replica that is cut off gives up its work":   testTakesOverIsolatedReplica,
 		"stored withdrawals answer without a ledger":    testAnswersWithoutOtherLedger,
+		"a term outlives the retention of its block":    testRemembersPrunedTerm,
 		"a window that signing refuses stops the start": testRefusesInvalidWindow,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -235,6 +237,32 @@ func testAnswersWithoutOtherLedger(t *testing.T, w *testWallet) {
 	isCutOff.Store(false)
 	require.Equal(t, "paid", r.awaitOutcome(http.MethodPut, "unfunded", unfunded))
 	w.requireReceived(150_001)
+}
+
+// The wait for a term of unknown validity exceeds testTimeout.
+func testRemembersPrunedTerm(t *testing.T, w *testWallet) {
+	var prunedHeight, refusalCount atomic.Uint64
+	refusePruned := func(writer http.ResponseWriter, request *http.Request) bool {
+		if !strings.HasSuffix(request.URL.Path, "/kestrel"+proofrelayv1connect.LedgerServiceGetPaymentEventsProcedure) {
+			return false
+		}
+		body, _ := io.ReadAll(request.Body)
+		request.Body = io.NopCloser(bytes.NewReader(body))
+		var query proofrelayv1.GetPaymentEventsRequest
+		if proto.Unmarshal(body, &query) != nil || slices.Max(query.GetHeights()) > prunedHeight.Load() {
+			return false
+		}
+		refusalCount.Add(1)
+		writer.Header().Set("Content-Type", "application/proto") // The empty response has no block.
+		return true
+	}
+	config := w.configureFaults(dailyLimitSettings, refusePruned, refusePruned)
+	r := w.runReplica(config)
+	require.Equal(t, "paid", r.awaitOutcome(http.MethodPut, "1", w.buildBody("kestrel", "kestrel", 1)))
+	prunedHeight.Store(uint64(r.getObject("/v1/withdrawals/1")["saved_height"].(float64)))
+	r.stop()
+	require.Equal(t, "paid", w.runReplica(config).awaitOutcome(http.MethodPut, "2", w.buildBody("kestrel", "kestrel", 1)))
+	require.NotZero(t, refusalCount.Load())
 }
 
 func testRefusesInvalidWindow(t *testing.T, w *testWallet) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -176,21 +177,31 @@ func findLatestTerm(known term, findTerm func(number uint64) (_ *term, unusedHei
 
 func (p *payer) findTerm(ctx context.Context, number uint64) (_ *term, unusedHeight uint64, _ error) {
 	statuses, err := p.ledger.FindPayments(ctx, p.hotAddress, []protocol.PaymentID{protocol.DerivePaymentID(fmt.Sprintf(termIDFormat, number))})
-	unknown := &term{number: number, validityBlocks: protocol.GetMaxValidityBlocks(p.ledger.Schedule().BlockInterval)}
+	var memo string
+	var height uint64
 	switch {
-	case errors.Is(err, client.ErrPaymentUnproven) || errors.Is(err, client.ErrUsedInGenesis):
-		return unknown, 0, nil
+	case errors.Is(err, client.ErrUsedInGenesis):
+		err = nil
+	case errors.Is(err, client.ErrPaymentUnproven):
+		// A term can outlive the retention of its block, so the database keeps what a replica has proven.
+		err = p.DB.Query(ctx, database.ScanInto(&memo, &height), `SELECT memo, height FROM terms WHERE ledger = $1 AND number = $2`, p.ledger.ID(), int64(number))
 	case err != nil:
-		return nil, 0, err
 	case statuses[0].Included.Height == 0:
 		return nil, statuses[0].UnusedHeight, nil
+	default:
+		if memo, height = statuses[0].Packet.Memo, statuses[0].Included.Height; strings.HasPrefix(memo, accounts.TermMemoPrefix) {
+			err = p.DB.Exec(ctx, `INSERT INTO terms VALUES ($1, $2, $3, $4) ON CONFLICT DO NOTHING`, p.ledger.ID(), int64(number), memo, int64(height))
+		}
+	}
+	if err != nil {
+		return nil, 0, err
 	}
 	found := &term{number: number}
 	var waitBlocks uint64
-	if _, err := fmt.Sscanf(statuses[0].Packet.Memo, termMemoFormat, &found.holder, &found.validityBlocks, &waitBlocks); err != nil {
-		return unknown, 0, nil
+	if _, err := fmt.Sscanf(memo, termMemoFormat, &found.holder, &found.validityBlocks, &waitBlocks); err != nil {
+		return &term{number: number, validityBlocks: protocol.GetMaxValidityBlocks(p.ledger.Schedule().BlockInterval)}, 0, nil
 	}
-	found.startHeight = statuses[0].Included.Height + waitBlocks
+	found.startHeight = height + waitBlocks
 	return found, 0, nil
 }
 

@@ -35,6 +35,8 @@ var Schemas = []database.Schema{payoutstore.Schema, {Name: "withdrawals", Migrat
 	`DELETE FROM saved_heights`,
 	`ALTER TABLE accepted_totals ADD COLUMN min_height BIGINT NOT NULL DEFAULT 0`,
 	`ALTER TABLE replicas ADD COLUMN is_connected BOOLEAN NOT NULL DEFAULT TRUE`,
+}, {
+	`CREATE TABLE terms (ledger TEXT, number BIGINT, memo TEXT NOT NULL, height BIGINT NOT NULL, PRIMARY KEY (ledger, number))`,
 }}}}
 
 // State is the progress of a withdrawal. Every state but StatePending and StateFailed is proven.
