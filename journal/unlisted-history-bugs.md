@@ -19,7 +19,7 @@ A review of release 0.4.0 (by a model) collected faults that only the journal, a
 | `status` printed no warning after 17 s without a block. | Not reproduced. With blocks of 500 ms and two of four validators paused or killed, with and without gateways, all 8 queries after 8 s and 17 s printed the stall. With all four paused, all 4 exited with code 4. A stall alone keeps exit code 0. |
 | Two gateway operators can omit rows of a statement. | [Fixed](bugs/one-line-address-file-trusts-gateway-index.md) for the default |
 | A refund has no transaction ID, counterparty or memo if the block of its transfer is pruned. | [Fixed](bugs/refund-row-loses-id-after-archive-repair.md) for a block that returns. Otherwise no answer is wrong: the amount is proven, and the fields are empty because their only record was deleted. |
-| A scan of archives does not show a credit before its settlement. | False for Go, which proves the credit from the destination's state: `TestReceiptProvesACreditWhoseBlockIsPruned`. TypeScript answers `saved`, which it defines as a state that a later one may have followed. |
+| A scan of archives does not show a credit before its settlement. | False for Go, which proves the credit from the destination's state: `TestReceiptProvesACreditWhoseBlockIsPruned`. [Fixed](bugs/typescript-misses-credit-without-index.md) for TypeScript. |
 | A repeated `governance submit` of an executed recovery exited with code 3. | Reproduced and [fixed](bugs/governance-repeat-rejects-during-outage.md) |
 
 ## Hangs

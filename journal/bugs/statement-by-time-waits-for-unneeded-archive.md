@@ -10,4 +10,4 @@
 
 **Test.** `TestTimeBoundDoesNotWaitForASilentArchiveOfOlderBlocks`.
 
-**Cost.** A silent archive still delays each bound by 5 s. A sample that takes longer is no evidence of wrong clocks.
+**Cost.** A silent archive still delays each bound by 5 s: the tester's script took 15 s, against 2 s for release 0.4.0 (one run, on a busy machine). A sample that takes longer is no evidence of wrong clocks.
