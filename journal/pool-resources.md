@@ -44,3 +44,16 @@ The pool's benchmarks, alternating three times with release 0.4.0 on 4 cores of 
 | `BenchmarkReceive`, µs | 4.4, 4.4, 4.3 | 4.5, 4.2, 4.4 |
 | `BenchmarkReservations`, ns per transaction | 920, 934, 843 | 998, 988, 961 |
 | Its rebuild, ms | 152, 145, 134 | 153, 186, 152 |
+
+A second comparison ran at a load average of about 100 on 32 cores, before the fix for [a backlog of openings](bugs/pooled-openings-refuse-other-senders.md). Every pair of ranges overlaps, so it excludes only a large regression.
+
+| Benchmark | Before | After |
+|---|---|---|
+| The pool's `BenchmarkSubmit`, µs | 8.3, 9.7, 9.1 | 10.4, 8.2, 9.0 |
+| `BenchmarkReceive`, µs | 6.4, 8.4, 5.6 | 7.2, 7.5, 8.1 |
+| `BenchmarkReservations`, ns per transaction | 1,617, 1,806, 1,616 | 1,877, 1,737, 1,647 |
+| `BenchmarkBlock/zipf/propose`, µs of CPU per transfer | 3.5, 3.0, 3.9 | 4.3, 3.6, 3.1 |
+| The gateway's `BenchmarkSubmit/wallets`, µs, nine runs | 6.2 to 10.6, median 7.6 | 6.7 to 11.6, median 9.2 |
+| Its `batches`, µs, nine runs | 5.1 to 8.0, median 6.9 | 4.9 to 9.1, median 7.4 |
+
+The gateway's higher median is unexplained: no code that a wallet's accepted submission runs in that benchmark was changed in its package.

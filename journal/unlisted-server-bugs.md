@@ -36,3 +36,8 @@ These verdicts are from reading, and nothing was changed.
 | Chosen receivers make blocks four times as expensive, and proofs six times as large. | Both are bounded, and the trust model lists expensive blocks as a cost in time. The one failure that followed, the oversized page, is fixed. The rest needs another trie, and so a new protocol version. |
 | Payment IDs are never pruned, so a customer can add 41 GB a day. | The customer pays for each, and pruning would break "an ID pays once". An ID takes 36 bytes beside about 320 of its transfer's history, and the disk reserve stops both before a disk is full. |
 | The payment filter passes 70% of unused IDs at a billion. | The computation is right, and docs/sizing.md now has the figure. It follows from the [budget of 300 MB](payment-log-on-disk.md), and costs a read of the index, never a wrong answer. |
+
+## Without a verdict
+
+A validator with a rolled-back disk once [synced one block in 3 s](final-recorded-check-of-release-0.4.0.md#other-runs-that-failed), on a disk that was saturated. No reproduction has been tried, so it stays a lead.
+Restarting one under delayed syncs would show whether it catches up faster than its ledger grows.
