@@ -20,7 +20,7 @@ func TestBrowserFindsACancelByItsPaymentID(t *testing.T) {
 		tab.waitForText("#payment-id-search button", "^Find$")
 		tab.waitForValue(`document.getElementById("payment-id").value = "Order #7"`, "Order #7")
 		tab.clickElement("#payment-id-search button")
-		tab.waitForText(".detail", "^The payment ID is unused up to kestrel height")
+		tab.waitForText(".detail", `^For the text "Order #7", the payment ID is unused up to kestrel height`)
 
 		_, err := n.Kestrel.CancelPayment(n.newContext(), n.LoadAccount(t, "alice").Signer(), client.CancelRequest{ID: "Order #7", FeeDenom: "uusd"})
 		require.NoError(t, err)
