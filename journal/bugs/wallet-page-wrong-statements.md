@@ -14,4 +14,4 @@
 
 **Test.** `examples/wallet/test/wallet.test.ts` has a case for each row.
 
-**Cost.** A quote asks a quorum for the tips, since a relayed tip has no time. A review queries the status of each pending payment. A clock that is far ahead makes a quote report a stall.
+**Cost.** A quote asks for a header, since a relayed tip has no time. At first it [waited for a quorum](wallet-page-cannot-send-to-silent-ledger.md). A review queries the status of each pending payment. A clock that is far ahead makes a quote report a stall.

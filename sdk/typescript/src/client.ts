@@ -288,10 +288,14 @@ export class Client {
     const [source] = selectRoute(this.#ledgers, request.ledgerId);
     const [destination] = selectRoute(this.#ledgers, parseAddress(request.receiver).ledgerId);
     const route = [...new Set([source, destination])];
-    const [{ fee }, ...stalls] = await Promise.all([
+    const startTime = performance.now();
+    const [{ fee }, ...relayedTips] = await Promise.all([
       buildEnvelope(source, { id: request.id, denom: request.denom, maxFeeMultiple: request.maxFeeMultiple }, signal),
-      ...route.map((ledger) => isStalled(ledger, signal)),
+      ...route.map((ledger) => ledger.getRelayedTip(signal)),
     ]);
+    const latencyMs = performance.now() - startTime;
+    // A stall that the operators have not confirmed shows only in the time of a header.
+    const stalls = await Promise.all(route.map(async (ledger, index) => !!relayedTips[index]?.haltTime || isStalled(ledger, latencyMs, signal)));
     const stalled = route.find((_, index) => stalls[index]);
     let arrivalTimeMs = Date.now();
     for (const { config } of route) {

@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { test } from "node:test";
 import * as sdk from "../src/index.ts";
 import { simulatePrunedArchives, streamUpdate } from "./faults.ts";
@@ -43,6 +44,30 @@ await test("waits and timeouts despite missing answers", { timeout: 300_000 }, a
     const { payment: saved } = await client.submitAndWait(signed, { signal });
     // An estimate of height 0 gives 1,201, and the earlier transfers have verified a higher one.
     assert.ok(saved?.timeoutHeight && saved.timeoutHeight > 1201n && saved.timeoutHeight < 2400n, `timeoutHeight is ${saved?.timeoutHeight}`);
+  });
+
+  await context.test("a quote does not wait for the requests to a silent destination", async () => {
+    const silentRequests: AbortSignal[] = [];
+    const fetchWithSilentDestination: typeof fetch = async (url, options) => {
+      if ((url as string).startsWith(`${network.ledgers[1].endpoints[0]}/`)) {
+        const requestSignal = options?.signal as AbortSignal;
+        silentRequests.push(requestSignal);
+        await once(requestSignal, "abort");
+      }
+      // The gateway has no current tip of the destination.
+      const response = await fetch(url, options);
+      if (!(url as string).endsWith("/GetTips")) return response;
+      const { tips } = (await response.json()) as { tips?: { ledgerId: string }[] };
+      return Response.json({ tips: tips?.filter(({ ledgerId }) => ledgerId !== "osprey") });
+    };
+    const quote = await new sdk.Client(network, { fetch: fetchWithSilentDestination }).quotePayment({ ...payment, ledgerId: "kestrel" }, { signal });
+    assert.equal(quote.stalledLedgerId, "osprey");
+    assert.deepEqual(silentRequests.map(({ aborted }) => aborted), [false]);
+  });
+
+  await context.test("one endpoint with a recent block shows a quote that the destination is not stalled", async () => {
+    const wallet = createWallet((url, requestSignal) => (url.startsWith(`${network.ledgers[1].endpoints[0]}/`) ? once(requestSignal, "abort").then(() => Response.error()) : undefined));
+    assert.equal((await wallet.quotePayment({ ...payment, ledgerId: "kestrel" }, { signal })).stalledLedgerId, undefined);
   });
 
   await context.test("validators reveal a state that the only gateway withholds", { timeout: 120_000 }, async (subtest) => {
