@@ -11,4 +11,4 @@ The Go SDK already did that (`TestReceiptProvesACreditWhoseBlockIsPruned`). A ga
 
 **Test.** `sdk/typescript/test/unindexed-credit.test.ts`.
 
-**Cost.** One state query to a quorum for each such lookup, which fails while the destination is unreachable. A `credited` status from a receipt has no `outcome`.
+**Cost.** One state query to a quorum for each such lookup. At first the lookup [failed with that query](typescript-status-of-archived-transfer-needs-destination.md). A `credited` status from a receipt has no `outcome`.

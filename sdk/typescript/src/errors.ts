@@ -16,6 +16,11 @@ export class UnavailableError extends AggregateError {
   override name = "UnavailableError";
 }
 
+/** Rethrows error unless it is an UnavailableError. */
+export function requireUnavailable(error: unknown): undefined {
+  if (!(error instanceof UnavailableError)) throw error;
+}
+
 /** No endpoint or archive serves a valid copy of a block now. Followers and waits retry. */
 export class ArchiveUnavailableError extends UnavailableError {
   override name = "ArchiveUnavailableError";

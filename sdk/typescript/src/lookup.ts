@@ -6,7 +6,7 @@ import { hex } from "@scure/base";
 import { computeHash, encodeString, encodeUint, HASH_SIZE, requireValid } from "./codec.ts";
 import type { Endpoint } from "./endpoint.ts";
 import type { Answer } from "./endpoints.ts";
-import { InvalidProofError, isOutOfRange, LagError, UnavailableError, UntrustedSetError } from "./errors.ts";
+import { InvalidProofError, isOutOfRange, LagError, requireUnavailable, UnavailableError, UntrustedSetError } from "./errors.ts";
 import { MAX_EVENTS_SIZE, verifyBlockEvents } from "./events.ts";
 import { parseTrustedHeader } from "./header.ts";
 import { type HeightRange, HistorySearch } from "./history-search.ts";
@@ -144,15 +144,20 @@ export class Lookup {
     return this.searchWithReceipt(() => this.#searchBlocks(signal), signal, until);
   }
 
-  /** Returns the result of searchBlocks, unless the destination's state proves a credit whose block that lacks. */
-  async searchWithReceipt(searchBlocks: () => Promise<Status>, signal?: AbortSignal, until?: State): Promise<Status> {
+  /**
+   * Returns the result of searchBlocks, unless the destination's state proves a credit whose block that lacks. If that state is
+   * unavailable, the result stands and onFailure is called.
+   */
+  async searchWithReceipt(searchBlocks: () => Promise<Status>, signal?: AbortSignal, until?: State, onFailure?: () => void): Promise<Status> {
     const status = await searchBlocks();
     const location = this.#inclusion?.location;
     if (status.state !== "saved" || status.declined || !location || !this.#mayLackCredit || until === "saved") return status;
-    if (!(await this.#queryReceipt(location, signal))) return status;
+    const isCredited = await this.#queryReceipt(location, signal).catch(requireUnavailable);
+    if (isCredited === undefined) onFailure?.();
+    if (!isCredited) return status;
     // The credit's block can be newer than the first search.
-    const latest = await searchBlocks();
-    return hasReached(latest.state, "credited") ? latest : { ...status, state: "credited" };
+    const latest = await searchBlocks().catch(requireUnavailable);
+    return latest && hasReached(latest.state, "credited") ? latest : { ...status, state: "credited" };
   }
 
   /** Reports whether the destination's state proves the credit of a packet. It keeps the receipt until the batch is settled. */

@@ -2,7 +2,7 @@
 
 import { ADDRESS_SIZE, Reader, requireValid } from "./codec.ts";
 import type { Endpoint } from "./endpoint.ts";
-import { isOutOfRange, UnavailableError } from "./errors.ts";
+import { isOutOfRange, requireUnavailable, UnavailableError } from "./errors.ts";
 import { MAX_EVENTS_SIZE, verifyBlockEvents } from "./events.ts";
 import { getCommitTime } from "./header.ts";
 import type { Ledger } from "./ledger.ts";
@@ -21,10 +21,6 @@ interface ClientState {
 }
 
 const selectMin = (first: bigint, second: bigint) => (first < second ? first : second);
-
-function requireUnavailable(error: unknown): undefined {
-  if (!(error instanceof UnavailableError)) throw error;
-}
 
 /**
  * Returns the verified tip of destination. In an outage it adds the slots since the latest block that source has

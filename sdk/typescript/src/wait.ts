@@ -184,9 +184,11 @@ export class Waiter implements WaitRequests<Status> {
     if (this.#getStage() === "inclusion") reportEvent({ kind: "answer", isValidator: true, isPastLastHeight: true });
     const { until } = this.#options;
     const queryValidators = () => this.#lookup.queryValidators(signal, until);
-    // Only a credit from before the first poll can be in a pruned block.
-    for (let status = await this.#lookup.searchWithReceipt(queryValidators, signal, until); ; status = await queryValidators()) {
-      reportStatus(status);
+    // Only a credit from before the first poll can be in a pruned block, so one answer about the receipt suffices.
+    for (let needsReceipt = true; ; ) {
+      let hasFailed = false;
+      reportStatus(await (needsReceipt ? this.#lookup.searchWithReceipt(queryValidators, signal, until, () => (hasFailed = true)) : queryValidators()));
+      needsReceipt = hasFailed;
       reportEvent({ kind: "answer", isValidator: true });
       await sleep(VALIDATOR_POLL_INTERVAL_MS, signal);
     }

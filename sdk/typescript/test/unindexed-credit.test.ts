@@ -29,6 +29,14 @@ await test("the receipt proves a credit that no index has", { timeout: 180_000 }
   const createWallets = () => [new sdk.Client(network, { fetch: hideIndexes, useValidators: false }), new sdk.Client(network, { fetch: usePrunedValidators })];
   for (const wallet of createWallets()) assert.deepEqual(await wallet.getStatus(transfer, { signal }), saved);
 
+  // While the destination's state is unavailable, the source's proof stands.
+  let hasDestinationState = false;
+  const receiptUrls = [`${network.gateways[0]}/osprey`, network.ledgers[1].endpoints[0]].map((url) => `${url}/proofrelay.v1.LedgerService/GetStateProof`);
+  const hideState = (send: typeof fetch): typeof fetch => async (url, options) =>
+    !hasDestinationState && receiptUrls.includes(url as string) ? Response.json({ code: "internal" }, { status: 500 }) : send(url, options);
+  const createWalletsWithoutState = () => [new sdk.Client(network, { fetch: hideState(hideIndexes), useValidators: false }), new sdk.Client(network, { fetch: hideState(usePrunedValidators) })];
+  for (const wallet of createWalletsWithoutState()) assert.deepEqual(await wallet.getStatus(transfer, { signal }), saved);
+
   // The relayer reaches the source through a proxy that never forwards its settlements.
   const [sourceUrl] = network.ledgers[0].endpoints;
   const session = connect(sourceUrl).on("error", () => undefined);
@@ -57,4 +65,16 @@ await test("the receipt proves a credit that no index has", { timeout: 180_000 }
   const expected = { ...saved, state: "credited" };
   for (const wallet of createWallets()) assert.deepEqual(await wallet.getStatus(transfer, { signal }), expected);
   for (const wallet of createWallets()) assert.deepEqual(await wallet.wait(transfer, { until: "credited", signal }), expected);
+
+  // A wait reports the inclusion during the outage, and the credit after it.
+  for (const wallet of createWalletsWithoutState()) {
+    hasDestinationState = false;
+    const states: string[] = [];
+    const onProgress = ({ state }: sdk.Status) => {
+      states.push(state);
+      hasDestinationState = true;
+    };
+    assert.deepEqual(await wallet.wait(transfer, { until: "credited", signal, onProgress }), expected);
+    assert.deepEqual(states, ["saved", "credited"]);
+  }
 });
