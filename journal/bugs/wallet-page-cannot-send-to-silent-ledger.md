@@ -12,3 +12,4 @@ That timeout does not start the backoff of an overload.
 **Test.** The two cases about a quote in `sdk/typescript/test/outage.test.ts`.
 
 **Cost.** A quote takes that timeout while the destination is silent. Its hedges use the budget, so signing then waits for two rounds of request timeouts more often than in release 0.4.0.
+In one run of the tester's script on a busy machine, the first review opened after 8.5 s and the other four after 13 s. The tester measured 6 s for that release.
