@@ -64,7 +64,6 @@ Independent testers (models) reported these.
 | Pool | By reading, a cancel in a peer's bundle is trimmed before it is recorded, if its sender's funds are all reserved and the peer has used up its quota of failures. A sequenced cancel may lose to an unsequenced speed-up at another validator. |
 | Pool | By reading, different sequenced cancels of over 12 MiB per core can cost a proposer its round. With 21 validators, simultaneous requests can exceed the 256 MB for peers' bundles. A sender can cause the excused failure `channel_closed` itself. |
 | TypeScript | On a quarter of a core, queries outlasted 150 s, and 1,089 calls piled up. |
-| TypeScript | On an overloaded machine, "only valid evidence postpones the probe of another operator" in `wallet-path.test.ts` once never ended on its mock clock, in the case of an unconfirmed set. The cause is unknown. |
 | Custody | A second process on one embedded database fails on its port, but first changes the database's identity. The running service's next limited withdrawal took 26 s. |
 | Custody | After a lost database, `GET` gave 404 for uppercase IDs that release 0.4.0 had cancelled or refunded. A repeated `PUT` gave the right state. |
 | Waits | By reading, `OnRetry` may call a ledger stalled when only the gateway is cut off. |
