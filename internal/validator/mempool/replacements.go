@@ -21,11 +21,18 @@ func (r *rivals) addTransaction(transaction *ledger.Transaction) {
 	}
 }
 
+// areRivals reports whether one of two transactions with a payment ID must execute instead of the other. A cancel and a payment
+// are rivals whatever their account sequences, because another pool may have accepted the cancel for a different payment of that ID.
+func areRivals(first, second *ledger.Transaction) bool {
+	hasOneCancel := (first.Kind == protocol.OperationCancelPayment) != (second.Kind == protocol.OperationCancelPayment)
+	return hasOneCancel || first.CanReplace(second) || second.CanReplace(first)
+}
+
 // recordRival records a transaction that is not the first to reserve its payment ID. It ignores one without an ID, one
 // that merely races with the reserved one, and one that the sender's whole balance cannot pay.
 func (r *reservations) recordRival(transaction *ledger.Transaction) {
 	key, reserved := transaction.PaymentKey(), r.findPayment(transaction)
-	if key == nil || (reserved != nil && !transaction.CanReplace(&reserved.latest) && !reserved.latest.CanReplace(transaction)) {
+	if key == nil || (reserved != nil && !areRivals(transaction, &reserved.latest)) {
 		return
 	}
 	if r.state.CheckFunds(transaction, r.state.GetBalance(transaction.Sender, r.state.GetDebitKey(transaction).Denom)) != nil {

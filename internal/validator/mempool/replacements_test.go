@@ -90,6 +90,13 @@ func TestReplacementExecutesInsteadOfItsPayment(t *testing.T) {
 			c.receiveFrom(2, first, c.addSequence(0, c.signPayment("17", 5, 0), 1))
 			return [][]byte{first, cancel}
 		},
+		"sequenced cancel behind a payment of its ID without a sequence": func(c *cluster) [][]byte {
+			cancel := c.addSequence(0, c.signCancel("17", 1), 0)
+			c.receiveFrom(1, c.signPayment("17", 5, 0))
+			c.receiveFrom(2, c.addSequence(0, c.signPayment("17", 5, 0), 0))
+			c.receiveFrom(2, cancel)
+			return [][]byte{cancel}
+		},
 		"payment whose funds another has reserved": func(c *cluster) [][]byte {
 			cancel, other := c.signCancel("17", 4), c.signPayment("18", wholeBalance*2/3, 0)
 			c.receiveFrom(1, other)
