@@ -2,9 +2,11 @@ package custody
 
 import (
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,8 +16,12 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// seedVariable makes the test's executable an external signer that refuses every denom but uusd.
-const seedVariable = "CUSTODY_TEST_SIGNER_SEED"
+const (
+	// seedVariable makes the test's executable an external signer that refuses every denom but uusd.
+	seedVariable = "CUSTODY_TEST_SIGNER_SEED"
+	// outageVariable makes that signer refuse everything up to its first request in uosp, and nothing afterwards.
+	outageVariable = "CUSTODY_TEST_SIGNER_OUTAGE"
+)
 
 func TestMain(m *testing.M) {
 	seed, _ := hex.DecodeString(os.Getenv(seedVariable))
@@ -23,10 +29,19 @@ func TestMain(m *testing.M) {
 		os.Exit(m.Run())
 	}
 	key := protocol.NewPrivateKey([protocol.SeedSize]byte(seed))
+	var hasOutageEnded atomic.Bool
 	err := externalsigner.Serve(os.Stdin, os.Stdout, externalsigner.Key{
 		PublicKey: key.PublicKey(),
 		Check: func(message *externalsigner.Message) error {
-			if denom := message.Transaction.Denom; denom != "uusd" {
+			denom := message.Transaction.Denom
+			if hasOutageEnded.Load() {
+				return nil
+			}
+			if os.Getenv(outageVariable) != "" {
+				hasOutageEnded.Store(denom == "uosp")
+				return errors.New("injected refusal")
+			}
+			if denom != "uusd" {
 				return fmt.Errorf("denom %s has no limit", denom)
 			}
 			return nil
@@ -38,13 +53,26 @@ func TestMain(m *testing.M) {
 	}
 }
 
-func testCancelsInDenomOfSigner(t *testing.T, w *testWallet) {
+func (w *testWallet) useExternalSigner(environment ...string) {
 	signer, err := externalsigner.NewProcess(externalsigner.Config{
-		Command: []string{os.Args[0]}, Environment: []string{fmt.Sprintf("%s=%x", seedVariable, w.key.Seed())},
+		Command: []string{os.Args[0]}, Environment: append(environment, fmt.Sprintf("%s=%x", seedVariable, w.key.Seed())),
 	}, w.key.PublicKey())
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = signer.Close() })
+	require.NoError(w.t, err)
+	w.t.Cleanup(func() { _ = signer.Close() })
 	w.signer = signer
+}
+
+// Without a home ledger, the service tries both ledgers while the signer refuses.
+func testCancelsOnEachLedgerAfterRefusals(t *testing.T, w *testWallet) {
+	w.useExternalSigner(outageVariable + "=1")
+	r := w.startReplica("custody.db", "")
+	require.Equal(t, "cancelled", r.awaitOutcome(http.MethodDelete, "unknown", ""))
+	w.requireIDClosed(w.network.Kestrel, "uusd", "unknown")
+	w.requireIDClosed(w.network.Osprey, "uosp", "unknown")
+}
+
+func testCancelsInDenomOfSigner(t *testing.T, w *testWallet) {
+	w.useExternalSigner()
 	w.addFunds(w.network.Kestrel, "ukes", 100)
 	r := w.startReplica("custody.db", "ledgers = ['kestrel']")
 	require.Equal(t, "cancelled", r.awaitOutcome(http.MethodDelete, "unknown", ""))

@@ -89,6 +89,7 @@ func TestService(t *testing.T) {
 	runOnWallet("a cancellation finds a denom that the signer accepts", testCancelsInDenomOfSigner)
 	runOnWallet("a cancellation finds the ledger that has funds", testCancelsOnFundedLedger)
 	runOnWallet("a cancellation closes each paying ledger", testCancelsOnEachPayingLedger)
+	runOnWallet("a refusal that has ended skips no ledger", testCancelsOnEachLedgerAfterRefusals)
 	runOnWallet("a hanging signer gives each withdrawal a reason", testReportsHangingSigner)
 	runOnWallet("a killed replica is taken over", testTakesOverKilledReplica)
 	runOnWallet("a replica that is paused during a failover keeps the limit", testKeepsLimitAfterPause)

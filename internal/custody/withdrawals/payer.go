@@ -52,6 +52,8 @@ type task struct {
 	denom string
 	// refusedTokens has the fees in which the signer has refused the cancellation.
 	refusedTokens []token
+	// hasExecutedCancel is set once a lookup has shown a cancellation.
+	hasExecutedCancel bool
 	// isFollower is set in the task that follows the transfer which used the ID. status is that of the transfer, if it has a payment ID.
 	isFollower bool
 	status     *client.Status
@@ -196,6 +198,12 @@ func (p *payer) checkTasks(ctx context.Context, tasks []*task, tipHeight uint64)
 	}
 	getCancelTokens := sync.OnceValue(func() []token { return p.rankCancelTokens(ctx) })
 	findings := p.finder.findUses(ctx, p.ledger.ID(), rows)
+	for index, t := range tasks {
+		// An earlier refusal may have ended, so only a later one lets the cancellation skip a ledger.
+		if use := findings[index].use; use != nil && use.isEmpty() && !t.hasExecutedCancel {
+			t.hasExecutedCancel, t.refusedTokens = true, nil
+		}
+	}
 	p.confirmCancellations(ctx, findings, func(index int) cancelSearch {
 		return cancelSearch{row: rows[index], mayBeSigned: !rows[index].isEmpty(), refusedTokens: tasks[index].refusedTokens}
 	})
