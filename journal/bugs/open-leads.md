@@ -61,7 +61,7 @@ Independent testers (models) reported these.
 | Custody | If lookups take longer than `validity`, a payment expires between its signature and its submission, repeatedly and without a `waiting_reason`. That was seen with a validity of 3 s on busy cores. |
 | Custody | In a run with failovers, two withdrawal events never reached the webhook. Their rows may have been lost, and their `PUT` not repeated. |
 | API | By reading, HTTP/2 frames that start no request are charged to nobody. |
-| Pool | By reading, a cancel in a peer's bundle is trimmed before it is recorded, if its sender's funds are all reserved and the peer has used up its quota of failures. A sequenced cancel may lose to an unsequenced speed-up at another validator. |
+| Pool | By reading, a cancel in a peer's bundle is trimmed before it is recorded, if its sender's funds are all reserved and the peer has used up its quota of failures. |
 | Pool | By reading, different sequenced cancels of over 12 MiB per core can cost a proposer its round. With 21 validators, simultaneous requests can exceed the 256 MB for peers' bundles. A sender can cause the excused failure `channel_closed` itself. |
 | TypeScript | On a quarter of a core, queries outlasted 150 s, and 1,089 calls piled up. |
 | Custody | A second process on one embedded database fails on its port, but first changes the database's identity. The running service's next limited withdrawal took 26 s. |
@@ -69,3 +69,7 @@ Independent testers (models) reported these.
 | Waits | By reading, `OnRetry` may call a ledger stalled when only the gateway is cut off. |
 | Archive | By reading, a segment that is completed while one of its blocks is unreadable may stay partial until a restart. On a large unsealed history, the check of a time bound may follow many parent hashes. |
 | Validator | One of 76 repairs of `consensus/blocks` took 23 s to resume, and the others at most 6 s. |
+| Pool | By reading, derived copies raise a voter's limit of unexpected bytes during a disk shortage too, and a pool exactly at its limit may admit one more request. |
+| Gateway | By reading, an honest bulk client that resubmits expired transactions that have executed is charged for failures. |
+| Custody | By reading, `refunded` does not close the other ledger, as `cancelled` does. In a second run with a lost database, ten withdrawal webhooks had not arrived 18 s after the load. |
+| Validator | One validator synced only one block in 3 s after its disk was rolled back. A saturated disk is suspected. |

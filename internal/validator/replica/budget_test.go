@@ -132,31 +132,7 @@ func TestCopiesOfPooledReplacementsAreExpected(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newDraftFixture(t)
-			signSequenced := func(operation protocol.Operation, number uint64) protocol.SignedTransaction {
-				transaction := f.BuildTransaction(operation)
-				transaction.PaymentID = protocol.DerivePaymentID(fmt.Sprint(number))
-				transaction.Sequence = &protocol.AccountSequence{Number: number, ValidFromHeight: 1}
-				return transaction.Sign(ledgertest.DeriveAccountKey(0))
-			}
-			var chain []protocol.SignedTransaction
-			for number := range uint64(20) {
-				chain = append(chain, signSequenced(f.BuildPayment(1), number))
-			}
-			f.pooled = []*ledger.Bundle{f.BuildBundle(chain...)}
-			f.follower.options.Bodies.AddBundle(f.pooled[0])
-			f.follower.maxUnexpectedBytes = f.pooled[0].Reference.Size / test.limitDivisor
-			otherCancel := f.BuildCancel()
-			otherCancel.Fee = protocol.NewAmount(ledgertest.PaymentFee + 1)
-			cancels := f.BuildBundle(signSequenced(f.BuildCancel(), 19), signSequenced(otherCancel, 19)).Transactions
-			replacements := [][]*ledger.Transaction{{&cancels[0]}, {&cancels[1]}, nil}
-
-			f.replacements = replacements[0]
-			builder := f.State().StartProposal(ledger.ProposalOptions{})
-			builder.SetReplacements(f.replacements)
-			copies, _ := builder.AddBundles(f.pooled)
-			require.Len(t, copies, 1)
-			f.proposer.options.Bodies.AddBundle(copies[0])
-			f.replacements = replacements[test.followerCancelIndex]
+			copies := f.proposeCancelledChain(t, test.followerCancelIndex, test.limitDivisor)
 			require.Equal(t, test.isExpectedAccepted, f.isAccepted(copies))
 			require.EqualValues(t, test.expectedVerifiedCount, f.verifier.VerifiedCount())
 		})
@@ -251,4 +227,34 @@ func TestShutdownEndsTheFetchOfAWithheldAnnouncement(t *testing.T) {
 	case <-time.After(time.Minute):
 		require.Fail(t, "executeBundleOrders did not return after the end of its context")
 	}
+}
+
+// proposeCancelledChain returns the bundles of a proposal that cancels the last of 20 pooled sequenced payments.
+func (f *draftFixture) proposeCancelledChain(t *testing.T, followerCancelIndex, limitDivisor int) []*ledger.Bundle {
+	signSequenced := func(operation protocol.Operation, number uint64) protocol.SignedTransaction {
+		transaction := f.BuildTransaction(operation)
+		transaction.PaymentID = protocol.DerivePaymentID(fmt.Sprint(number))
+		transaction.Sequence = &protocol.AccountSequence{Number: number, ValidFromHeight: 1}
+		return transaction.Sign(ledgertest.DeriveAccountKey(0))
+	}
+	var chain []protocol.SignedTransaction
+	for number := range uint64(20) {
+		chain = append(chain, signSequenced(f.BuildPayment(1), number))
+	}
+	f.pooled = []*ledger.Bundle{f.BuildBundle(chain...)}
+	f.follower.options.Bodies.AddBundle(f.pooled[0])
+	f.follower.maxUnexpectedBytes = f.pooled[0].Reference.Size / limitDivisor
+	otherCancel := f.BuildCancel()
+	otherCancel.Fee = protocol.NewAmount(ledgertest.PaymentFee + 1)
+	cancels := f.BuildBundle(signSequenced(f.BuildCancel(), 19), signSequenced(otherCancel, 19)).Transactions
+	replacements := [][]*ledger.Transaction{{&cancels[0]}, {&cancels[1]}, nil}
+
+	f.replacements = replacements[0]
+	builder := f.State().StartProposal(ledger.ProposalOptions{})
+	builder.SetReplacements(f.replacements)
+	copies, _ := builder.AddBundles(f.pooled)
+	require.Len(t, copies, 1)
+	f.proposer.options.Bodies.AddBundle(copies[0])
+	f.replacements = replacements[followerCancelIndex]
+	return copies
 }
