@@ -74,3 +74,4 @@ Independent testers (models) reported these.
 | Custody | By reading, `refunded` does not close the other ledger, as `cancelled` does. In a second run with a lost database, ten withdrawal webhooks had not arrived 18 s after the load. |
 | Validator | One validator synced only one block in 3 s after its disk was rolled back. A saturated disk is suspected. |
 | Simulation | Seed 3 is the only one of 1 to 120 that fails: a wallet made 36 requests, where at most 33 are expected. It may be the listed wallet that watches two validators. |
+| Payment IDs | By reading, `status` of a bare transaction ID does not read the other ledger, so it gives `cancelled` or `refunded` although that ledger may have paid the payment ID. |

@@ -57,9 +57,11 @@ type Ledger struct {
 	Deposits       []Deposit
 	// FinalStates is what `proofrelay status` printed after the drain.
 	FinalStates map[wire.Hash]string
-	Restarts    []Restart
-	Faults      []Fault
-	Incidents   []Incident
+	// SignedStatusIDs has those keys of FinalStates for which the command got the signed bytes, and so looked up the payment ID.
+	SignedStatusIDs []wire.Hash
+	Restarts        []Restart
+	Faults          []Fault
+	Incidents       []Incident
 }
 
 // IsGateway reports whether the endpoint with the given index is a gateway.

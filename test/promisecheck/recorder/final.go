@@ -110,6 +110,7 @@ func (l *ledger) readStatus(ctx context.Context, id wire.Hash) error {
 	subject := id.String()
 	// Only the signed bytes can prove not_included.
 	if encoded := l.expiringEncodings[id]; encoded != nil {
+		l.withLock(func() { l.SignedStatusIDs = append(l.SignedStatusIDs, id) })
 		subject = filepath.Join(l.run.Directory, l.ID+".tx")
 		if err := os.WriteFile(subject, base64.StdEncoding.AppendEncode(nil, encoded), 0o600); err != nil {
 			return err
@@ -120,7 +121,8 @@ func (l *ledger) readStatus(ctx context.Context, id wire.Hash) error {
 		return err
 	}
 	l.withLock(func() { l.FinalStates[id] = state })
-	if state == "not_included" {
+	// Neither state has a proof. The rules check that each is the expected one.
+	if state == "not_included" || state == "unknown" {
 		return nil
 	}
 	proofPath := filepath.Join(l.run.Directory, l.ID+".proof")

@@ -116,6 +116,8 @@ func (l *ledger) checkFinalStates() {
 		switch {
 		case executed.height == 0:
 			expected = "not_included"
+		case slices.Contains(l.SignedStatusIDs, id) && !l.hasPaid(subjectID) && l.counterparty.hasPaidKey(l.Transactions[subjectID].GetPaymentKey()):
+			expected = "unknown" // A cancel or a refund must not call an ID unpaid that the other ledger has paid.
 		case l.Transactions[subjectID].Kind == wire.KindCancelPayment:
 			expected = "cancelled"
 		case !isSamePayment(l.Transactions[id], l.Transactions[subjectID]):
@@ -127,6 +129,17 @@ func (l *ledger) checkFinalStates() {
 		}
 		l.assertIf(coversDrain, StatusMatches, state == expected, "status of %v is %s, expected %s", id, state, expected)
 	}
+}
+
+// hasPaid reports whether the executed transaction id is neither a cancel nor refunded.
+func (l *ledger) hasPaid(id wire.Hash) bool {
+	packet := l.executions[id].packet
+	return l.Transactions[id].Kind != wire.KindCancelPayment && (packet == nil || !packet.refunded)
+}
+
+func (l *ledger) hasPaidKey(key wire.PaymentKey) bool {
+	winner, isUsed := l.paymentWinners[key]
+	return isUsed && l.hasPaid(winner)
 }
 
 // isSamePayment ignores the fees, the timeouts and the validities.
