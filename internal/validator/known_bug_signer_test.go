@@ -4,6 +4,8 @@ package validator_test
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -16,7 +18,17 @@ import (
 
 // A rollback of the volume keeps the file's birth time, as a write in place does. See journal/bugs/restored-copy-signs-twice.md.
 func TestKnownBugRestoredCopyResumesAfterAnUnseenVote(t *testing.T) {
-	require.False(t, resumesFromBackup(t, func(*testNode) {}),
+	// The rollback also removes the consensus log, which has the later vote.
+	deleteOtherFiles := func(node *testNode) {
+		entries, err := os.ReadDir(node.config.DataDirectory)
+		require.NoError(t, err)
+		for _, entry := range entries {
+			if entry.Name() != "signing-state" {
+				require.NoError(t, os.RemoveAll(filepath.Join(node.config.DataDirectory, entry.Name())))
+			}
+		}
+	}
+	require.False(t, resumesFromBackup(t, deleteOtherFiles),
 		"BUG: a rolled-back signing state resumed signing at a height at which its key had already voted")
 }
 
